@@ -1,0 +1,65 @@
+package io.epochstore.objectstore;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store of immutable, non-empty objects with read-after-write consistency. Thread-safe.
+ *
+ * <p>Requests block, so only a task may make them. Each throws {@link ObjectStoreException} when it gets no definite
+ * answer; the request may then have taken effect, or may take effect at any later time. An error is never reported
+ * as an absent key.
+ */
+public interface ObjectStore {
+    /** The most keys that one {@link #delete} call accepts. */
+    int MAX_DELETE_KEYS = 1000;
+
+    /**
+     * Creates {@code key} with the readable bytes of {@code content}, unless the key exists.
+     *
+     * @param content borrowed until the call returns; its indexes are not changed; it may be a composite buffer
+     */
+    CreateResult create(String key, ByteBuf content);
+
+    /**
+     * Reads the part of {@code range} that the object contains, or returns empty if {@code key} is absent. The result
+     * is shorter than {@code range} only if the object ends first. The caller closes the result.
+     */
+    Optional<ObjectContent> read(String key, ByteRange range);
+
+    /** Deletes up to {@link #MAX_DELETE_KEYS} keys. An absent key counts as deleted. */
+    DeleteResult delete(List<String> keys);
+
+    /**
+     * Lists one page of the keys under {@code prefix}, in no particular order. Slow: no regular path may call it.
+     *
+     * @param prefix empty, or ending in {@code /}
+     * @param cursor null for the first page, or else the previous page's {@link ListPage#nextCursor()}
+     */
+    ListPage list(String prefix, @Nullable String cursor);
+
+    /**
+     * Returns a lower bound on the store's wall clock, usually within one second of it, or empty before the first
+     * response. Makes no request and does not block.
+     */
+    OptionalLong estimateTimeMillis();
+
+    /** Returns whether {@code key} exists. Uses GET, since a HEAD response cannot tell a missing key from a missing bucket. */
+    default boolean exists(String key) {
+        Optional<ObjectContent> content = read(key, ByteRange.of(0, 1));
+        content.ifPresent(ObjectContent::close);
+        return content.isPresent();
+    }
+
+    /** Like {@link #read}, but copies the bytes to the heap. For metadata. */
+    default Optional<byte[]> readBytes(String key, ByteRange range) {
+        return read(key, range).map(content -> {
+            try (content) {
+                return content.toByteArray();
+            }
+        });
+    }
+}

@@ -1,0 +1,10 @@
+package io.epochstore.runtime;
+
+/** The time source of one process. Thread-safe. */
+public interface Clock {
+    /** Returns monotonic nanoseconds since an arbitrary origin. */
+    long nanoTime();
+
+    /** Returns wall-clock milliseconds since 1970. The value may be wrong and may jump in either direction. */
+    long currentTimeMillis();
+}

@@ -1,0 +1,96 @@
+package io.epochstore.runtime;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * A scheduler whose tasks stop together. Thread-safe.
+ *
+ * <p>After {@link #cancel()}, every current and later blocking call through this scope throws {@link
+ * CancellationException}. Tasks still start, so that their {@code finally} blocks release what they own.
+ */
+public final class TaskScope implements Scheduler {
+    private final Scheduler parent;
+    private final Set<Wakeup> wakeups = new LinkedHashSet<>();
+    private volatile boolean cancelled;
+
+    public TaskScope(Scheduler parent) {
+        this.parent = parent;
+    }
+
+    /** Wakes every blocked task with a {@link CancellationException}. Idempotent. */
+    public void cancel() {
+        List<Wakeup> blocked;
+        synchronized (wakeups) {
+            cancelled = true;
+            blocked = List.copyOf(wakeups);
+        }
+        blocked.forEach(wakeup -> wakeup.complete(true));
+    }
+
+    public boolean isCancelled() {
+        return cancelled;
+    }
+
+    @Override
+    public void start(String name, Runnable task) {
+        parent.start(name, () -> {
+            try {
+                task.run();
+            } catch (CancellationException exception) {
+                if (!cancelled) {
+                    throw exception;
+                }
+            }
+        });
+    }
+
+    @Override
+    public boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+        blockUntilWoken(future, wakeup -> parent.awaitCompletion(wakeup, timeout));
+        return future.isDone();
+    }
+
+    @Override
+    public void awaitCompletion(CompletableFuture<?> future) {
+        blockUntilWoken(future, parent::awaitCompletion);
+    }
+
+    @Override
+    public SerialExecutor newSerialExecutor() {
+        return parent.newSerialExecutor();
+    }
+
+    private void blockUntilWoken(CompletableFuture<?> future, Consumer<CompletableFuture<?>> blockOn) {
+        if (!future.isDone()) {
+            var wakeup = new Wakeup();
+            synchronized (wakeups) {
+                throwIfCancelled();
+                wakeups.add(wakeup);
+            }
+            try {
+                Futures.addListener(future, () -> wakeup.complete(true));
+                blockOn.accept(wakeup);
+            } finally {
+                synchronized (wakeups) {
+                    wakeups.remove(wakeup);
+                }
+            }
+        }
+        throwIfCancelled();
+    }
+
+    private void throwIfCancelled() {
+        if (cancelled) {
+            throw new CancellationException("task scope is cancelled");
+        }
+    }
+
+    /** What one blocked task waits for: its future or cancellation. Compared by identity. */
+    private static final class Wakeup extends CompletableFuture<Boolean> {}
+}
