@@ -1,0 +1,30 @@
+package io.epochstore.protocol;
+
+/** The limits that every client and node of protocol version 1 observes. */
+public final class ProtocolLimits {
+    /** The maximum size of a segment name in UTF-8. */
+    public static final int MAX_NAME_BYTES = 255;
+
+    /** The maximum payload size of one append. */
+    public static final int MAX_APPEND_BYTES = 16 << 20;
+
+    /** The maximum size of a gRPC message: the largest append plus the headers of a full batch. */
+    public static final int MAX_MESSAGE_BYTES = 17 << 20;
+
+    /** The maximum number of items in one batch. */
+    public static final int MAX_BATCH_ITEMS = 8192;
+
+    /** The maximum difference between an append's sequence and its acknowledged sequence. */
+    public static final int MAX_UNACKNOWLEDGED_APPENDS = 1024;
+
+    /** The maximum data size of one response to a range read. */
+    public static final int MAX_READ_RESPONSE_BYTES = 4 << 20;
+
+    /** The maximum number of segments in one page of a listing. */
+    public static final int MAX_LIST_PAGE_SIZE = 1000;
+
+    /** The maximum interval between two updates of a routing watch. */
+    public static final long ROUTING_HEARTBEAT_MILLIS = 500;
+
+    private ProtocolLimits() {}
+}

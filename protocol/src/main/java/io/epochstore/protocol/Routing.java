@@ -1,0 +1,30 @@
+package io.epochstore.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochstore.protocol.v1.Route;
+import java.util.Comparator;
+import java.util.zip.CRC32C;
+
+/** Maps segments to containers, and orders the routes of a container. */
+public final class Routing {
+    /** Orders the routes of one container from oldest to newest. */
+    public static final Comparator<Route> VERSION_ORDER =
+            Comparator.comparingLong(Route::getEpoch).thenComparing(Route::getServing);
+
+    private static final int CONTAINER_ID_MASK = 0xFFFF;
+
+    private Routing() {}
+
+    /** Returns the container of the segment called {@code name}. Stored data depends on this function. */
+    public static int getContainerOfName(String name, int containerCount) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(name.getBytes(UTF_8));
+        return (int) (checksum.getValue() % containerCount);
+    }
+
+    /** Returns the container that issued {@code segmentId}. */
+    public static int getContainerOfSegment(long segmentId) {
+        return (int) (segmentId & CONTAINER_ID_MASK);
+    }
+}
