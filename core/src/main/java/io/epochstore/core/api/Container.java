@@ -1,0 +1,44 @@
+package io.epochstore.core.api;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One tenure of a container on this node. Thread-safe and non-blocking. An instance opens at most once.
+ *
+ * <p>Requests that arrive before it serves are queued; those after a handoff has begun or after termination fail with
+ * {@link ErrorCode#NOT_OWNER}. Near the journal limit it moves to the next epoch by itself, which callers see only as
+ * a delay and in {@link #getStatus()}.
+ */
+public interface Container extends SegmentStore {
+    /** Caches what {@link #open} will read, while the old owner still serves. Writes nothing; may be repeated. */
+    CompletableFuture<Void> prefetch(TakeoverHint hint);
+
+    /** Takes the container over. On failure the instance terminates, and {@link #getTermination()} has the reason. */
+    CompletableFuture<ContainerStatus> open(TakeoverHint hint);
+
+    /** Finishes the operations that have a log slot, seals the epoch, terminates and returns the successor's hint. */
+    CompletableFuture<TakeoverHint> handOff();
+
+    /** Terminates in any state without a store request, and fails all pending requests. Idempotent. */
+    void close();
+
+    /** Returns a future that completes normally when this instance has stopped. */
+    CompletableFuture<Termination> getTermination();
+
+    ContainerStatus getStatus();
+
+    /** Moves everything committed before this call from the log into chunks and tables. */
+    CompletableFuture<Void> checkpointNow();
+
+    /** Checkpoints, then moves every retained byte from packs into segment chunks. */
+    CompletableFuture<Void> compactNow();
+
+    /** Checkpoints, then marks and deletes all garbage. */
+    CompletableFuture<Void> collectNow();
+
+    /** Lists all of the container's keys, then marks and deletes the orphans. */
+    CompletableFuture<Void> auditNow();
+
+    /** Pauses or resumes truncation by retention policies. The setting ends with this instance. */
+    CompletableFuture<Void> setRetentionPaused(boolean paused);
+}

@@ -1,0 +1,19 @@
+package io.epochstore.core.api;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Creates the containers of one node, which share its memory budgets, block cache and allocator. Thread-safe. */
+public interface ContainerFactory {
+    /** Returns a new instance that has made no store request. The caller must hand it off or close it. */
+    Container createContainer(int containerId);
+
+    /** Returns whether the store has an epoch of the container after {@code epoch}. Makes one attempt. */
+    CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch);
+
+    /**
+     * Returns the budget for payloads between their arrival and their checkpoint. To slow writers, stop reading from
+     * their connections until {@link MemoryBudget#whenAvailable()} completes. Containers refuse appends only when the
+     * budget is overdrawn by a quarter.
+     */
+    MemoryBudget getAppendBudget();
+}

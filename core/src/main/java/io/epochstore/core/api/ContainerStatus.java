@@ -1,0 +1,50 @@
+package io.epochstore.core.api;
+
+import java.time.Duration;
+
+/**
+ * The state and load of a container instance. Counters start at 0 when the instance is created.
+ *
+ * @param hint the current epoch and its journal and log positions
+ */
+public record ContainerStatus(
+        int containerId, State state, TakeoverHint hint, Load load, Backlog backlog, TakeoverCost takeover) {
+    /** Returns the current epoch, or 0 before the container has opened. */
+    public long epoch() {
+        return hint.epoch();
+    }
+
+    /** The lifecycle states, in the order in which they occur. */
+    public enum State {
+        NEW,
+        OPENING,
+        SERVING,
+        HANDING_OFF,
+        TERMINATED
+    }
+
+    /** Cumulative counters of committed appends and of bytes delivered to readers. */
+    public record Load(long appendCount, long appendedBytes, long readBytes) {}
+
+    /**
+     * Work that remains for checkpoints, compaction and collection.
+     *
+     * @param packCount the live packs at compaction's latest scan
+     * @param garbageChunks a lower bound on the marked chunks that await deletion
+     */
+    public record Backlog(
+            int liveLogChunks,
+            long liveLogBytes,
+            int tableChunks,
+            int pendingIntents,
+            long packCount,
+            long garbageChunks,
+            boolean retentionPaused) {
+        public static final Backlog NONE = new Backlog(0, 0, 0, 0, 0, 0, false);
+    }
+
+    /** The cost of the latest takeover, from the call of {@link Container#open} to serving. */
+    public record TakeoverCost(Duration duration, long requestCount, long listRequestCount) {
+        public static final TakeoverCost NONE = new TakeoverCost(Duration.ZERO, 0, 0);
+    }
+}

@@ -1,0 +1,36 @@
+package io.epochstore.core.api;
+
+/** Why a request failed. Every code except {@link #OUTCOME_UNKNOWN} means that this attempt changed nothing. */
+public enum ErrorCode {
+    /** A malformed name, a negative offset or another value outside its documented range. */
+    INVALID_ARGUMENT,
+    /** The payload exceeds {@link Limits#MAX_APPEND_BYTES}. */
+    APPEND_TOO_LARGE,
+    /** The payload does not have the CRC32C that the client computed. */
+    CHECKSUM_MISMATCH,
+    SEGMENT_NOT_FOUND,
+    SEGMENT_EXISTS,
+    SEGMENT_SEALED,
+    /** The offset is below the segment's start offset. */
+    OFFSET_TRUNCATED,
+    /** The offset is above the segment's length. */
+    OFFSET_OUT_OF_RANGE,
+    /** The segment's length differs from the append's expected offset. */
+    OFFSET_MISMATCH,
+    /** The writer was never opened on this segment, or has expired. */
+    WRITER_NOT_FOUND,
+    /** The append's generation is not the writer's current one. */
+    WRITER_FENCED,
+    /** An earlier sequence of the writer has not been applied: resend from the first unacknowledged append. */
+    SEQUENCE_GAP,
+    /** The sequence was applied, but its offset was dropped because the writer had acknowledged it. */
+    SEQUENCE_TOO_OLD,
+    /** A memory or queue limit is reached: retry after a backoff. */
+    OVERLOADED,
+    /** This instance does not serve the container: retry at the current owner. */
+    NOT_OWNER,
+    /** The container stopped while the request was in the log pipeline: retry at the current owner. */
+    OUTCOME_UNKNOWN,
+    /** A stored object is corrupt or missing. The message names its key. */
+    DATA_CORRUPTED
+}

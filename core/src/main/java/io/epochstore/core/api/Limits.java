@@ -1,0 +1,13 @@
+package io.epochstore.core.api;
+
+/** The limits on requests. A container refuses a request that exceeds one. */
+public final class Limits {
+    public static final int MAX_APPEND_BYTES = 16 << 20;
+    public static final int MAX_NAME_BYTES = 255;
+    public static final int MAX_PAGE_SIZE = 10_000;
+
+    /** How many of a writer's latest appends can be retried and return their original offsets. */
+    public static final int MAX_UNACKNOWLEDGED_APPENDS = 1024;
+
+    private Limits() {}
+}

@@ -1,0 +1,18 @@
+package io.epochstore.core.api;
+
+/** The result of one item of a batch. */
+public sealed interface Outcome<T> {
+    /** Returns the value of a success, or throws the {@link ContainerException} of a failure. */
+    default T getOrThrow() {
+        return switch (this) {
+            case Success<T> success -> success.value();
+            case Failure<T> failure -> throw new ContainerException(failure.code(), failure.message());
+        };
+    }
+
+    /** The item is durable. */
+    record Success<T>(T value) implements Outcome<T> {}
+
+    /** The item was refused and changed nothing. */
+    record Failure<T>(ErrorCode code, String message) implements Outcome<T> {}
+}

@@ -1,0 +1,24 @@
+package io.epochstore.core.api;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A read of one byte range, with bounded read-ahead. The caller controls the flow by pulling. Thread-safe. */
+public interface RangeRead extends AutoCloseable {
+    /** Returns the segment's state at the linearization point of the read. */
+    SegmentInfo getSegmentInfo();
+
+    /** Returns the exclusive end of the range: the requested end, or the segment's length if that is lower. */
+    long getEndOffset();
+
+    /**
+     * Returns the next bytes of the range, or empty after its end. The caller releases the buffer, also if it has
+     * closed this read in the meantime. At most one call may be outstanding.
+     */
+    CompletableFuture<Optional<ByteBuf>> readNext();
+
+    /** Releases the read-ahead. Required in every case, and idempotent. */
+    @Override
+    void close();
+}

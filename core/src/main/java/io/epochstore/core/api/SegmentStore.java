@@ -1,0 +1,59 @@
+package io.epochstore.core.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The requests on the segments of one container. Thread-safe, non-blocking and linearizable.
+ *
+ * <p>A future fails only with {@link ContainerException}. It may complete on any thread, so its callbacks must not
+ * block. Mutations that one thread submits are applied in that order.
+ */
+public interface SegmentStore {
+    CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention);
+
+    /** Starts a new generation of each writer, which fences its earlier ones. Results are in request order. */
+    CompletableFuture<List<Outcome<OpenedWriter>>> openWriters(List<WriterKey> writers);
+
+    /**
+     * Applies each append exactly once and returns the offsets in request order; a retry returns the original offset.
+     * The whole batch may fail with {@code OVERLOADED}, {@code NOT_OWNER} or {@code OUTCOME_UNKNOWN}. The container
+     * verifies the checksums and charges the payloads to {@link ContainerFactory#getAppendBudget()}.
+     *
+     * @param releasePayloads run exactly once, on any thread, as soon as the payloads are no longer needed
+     */
+    CompletableFuture<List<Outcome<Long>>> append(List<Append> appends, Runnable releasePayloads);
+
+    /** Refuses all later appends. Idempotent. */
+    CompletableFuture<SegmentInfo> sealSegment(long segmentId);
+
+    /** Raises the start offset to {@code offset}. An offset below the current start offset changes nothing. */
+    CompletableFuture<SegmentInfo> truncateSegment(long segmentId, long offset);
+
+    CompletableFuture<SegmentInfo> setRetention(long segmentId, RetentionPolicy retention);
+
+    /** Deletes a segment, frees its name and returns its last state. */
+    CompletableFuture<SegmentInfo> deleteSegment(long segmentId);
+
+    CompletableFuture<SegmentInfo> getSegmentInfo(long segmentId);
+
+    CompletableFuture<SegmentInfo> getSegmentInfo(String name);
+
+    /**
+     * Lists segments in the order of their names' UTF-8 bytes. Fewer than {@code limit} results end the listing.
+     *
+     * @param afterName the exclusive lower bound; empty for the first page
+     */
+    CompletableFuture<List<SegmentInfo>> listSegments(String prefix, String afterName, int limit);
+
+    /**
+     * Returns a retained offset at or before the first byte committed at or after {@code timeMillis}, or the length if
+     * there is no such byte.
+     */
+    CompletableFuture<Long> findOffset(long segmentId, long timeMillis);
+
+    /** Starts to read up to {@code maxLength} bytes; {@link Long#MAX_VALUE} reads to the current length. */
+    CompletableFuture<RangeRead> openRead(long segmentId, long offset, long maxLength);
+
+    TailSession openTailSession(TailListener listener);
+}
