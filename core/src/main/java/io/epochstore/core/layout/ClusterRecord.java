@@ -1,0 +1,66 @@
+package io.epochstore.core.layout;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.objectstore.ObjectStore;
+import java.util.List;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/**
+ * The immutable identity of a cluster. Each bucket holds a copy with its own index, so that a missing, foreign or
+ * reordered bucket is an error and is never read as an absence of data.
+ *
+ * <p>The static methods block, and take one retrying store per bucket, in striping order.
+ *
+ * @param bucketNames the names at format time; used in messages only, so that a bucket may move to another endpoint
+ */
+public record ClusterRecord(UUID clusterId, int containerCount, List<String> bucketNames) {
+    /** The key of the record in each bucket. */
+    public static final String KEY = "cluster";
+
+    /** The key, in the first bucket, that fixes the cluster id before any copy of the record is written. */
+    public static final String INTENT_KEY = "cluster-intent";
+
+    public ClusterRecord {
+        checkArgument(
+                containerCount >= 1 && containerCount <= Format.MAX_CONTAINERS,
+                "container count %s is not between 1 and %s",
+                containerCount,
+                Format.MAX_CONTAINERS);
+        checkArgument(!bucketNames.isEmpty(), "bucketNames is empty");
+        bucketNames = List.copyOf(bucketNames);
+    }
+
+    /**
+     * Formats {@code buckets}. Idempotent: a repeated call completes an interrupted format, or returns the existing record.
+     *
+     * @throws IncompatibleStoreException if a bucket is formatted with other parameters or lacks create-if-absent
+     */
+    public static ClusterRecord format(
+            List<? extends ObjectStore> buckets, List<String> bucketNames, int containerCount, RandomGenerator random) {
+        checkArgument(
+                buckets.size() == bucketNames.size(), "%s buckets have %s names", buckets.size(), bucketNames.size());
+        var proposal = new ClusterRecord(new UUID(random.nextLong(), random.nextLong()), containerCount, bucketNames);
+        return new ClusterBuckets(buckets).format(proposal);
+    }
+
+    /**
+     * Reads the record from every bucket. Writes nothing.
+     *
+     * @throws IncompatibleStoreException unless {@code buckets} are exactly the buckets of one cluster, in order
+     */
+    public static ClusterRecord load(List<? extends ObjectStore> buckets) {
+        return new ClusterBuckets(buckets).load();
+    }
+
+    /**
+     * Checks that each formatted bucket refuses to overwrite an object. A node calls this before it serves.
+     *
+     * @throws IncompatibleStoreException if one does not
+     */
+    public static void verifyCreateIfAbsent(List<? extends ObjectStore> buckets) {
+        var clusterBuckets = new ClusterBuckets(buckets);
+        clusterBuckets.verifyCreateIfAbsent(clusterBuckets.load());
+    }
+}

@@ -1,0 +1,23 @@
+package io.epochstore.core.layout;
+
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.ObjectStore;
+import io.netty.buffer.Unpooled;
+import java.util.UUID;
+
+/**
+ * The object store, with the identity of one container in it. Thread-safe.
+ *
+ * @param objects retries each create and read until the outcome is definite
+ */
+public record ContainerStore(ObjectStore objects, UUID clusterId, int containerId) {
+    /** Creates {@code key} with {@code content}, unless it exists. Blocks. */
+    public CreateResult createObject(ChunkKey key, byte[] content) {
+        return objects.create(key.format(), Unpooled.wrappedBuffer(content));
+    }
+
+    /** Returns whether the epoch after {@code epoch} has been claimed. Blocks for one GET. */
+    public boolean isSuperseded(long epoch) {
+        return objects.exists(new EpochKey(containerId, epoch + 1).format());
+    }
+}
