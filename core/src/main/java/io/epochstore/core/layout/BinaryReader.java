@@ -1,6 +1,6 @@
 package io.epochstore.core.layout;
 
-import com.google.common.base.Strings;
+import com.google.errorprone.annotations.FormatMethod;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -146,10 +146,11 @@ public final class BinaryReader {
         check(!hasRemaining(), "%s unexpected trailing bytes", getRemaining());
     }
 
-    /** Throws a {@link CorruptObjectException} unless {@code condition} holds. The template supports only {@code %s}. */
+    /** Throws a {@link CorruptObjectException} unless {@code condition} holds. */
+    @FormatMethod
     public void check(boolean condition, String template, Object... arguments) {
         if (!condition) {
-            throw newCorruption(Strings.lenientFormat(template, arguments));
+            throw newCorruption(String.format(template, arguments));
         }
     }
 
