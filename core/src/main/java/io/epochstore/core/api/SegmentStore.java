@@ -10,7 +10,12 @@ import java.util.concurrent.CompletableFuture;
  * block. Mutations that one thread submits are applied in that order.
  */
 public interface SegmentStore {
-    CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention);
+    /**
+     * Creates a segment.
+     *
+     * @param creationToken 0, or a random value with which a retry succeeds if an earlier attempt created the segment
+     */
+    CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention, long creationToken);
 
     /** Starts a new generation of each writer, which fences its earlier ones. Results are in request order. */
     CompletableFuture<List<Outcome<OpenedWriter>>> openWriters(List<WriterKey> writers);
