@@ -1,0 +1,198 @@
+package io.epochstore.harness.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object store, a ZooKeeper server and nodes, each a separate process on a loopback port. Thread-safe.
+ *
+ * <p>The processes run {@code io.epochstore.cli.Main}, which must be on this JVM's class path. None outlives this JVM.
+ * Failures to start or control a process are thrown as {@link ClusterException}.
+ */
+public final class LocalCluster implements AutoCloseable {
+    /** The access key id and the secret key with which processes sign requests to the emulator. */
+    public static final String EMULATOR_CREDENTIAL = "epochstore";
+
+    private static final String BUCKET = "epochstore";
+
+    private final ClusterSpec spec;
+    private final ProcessLauncher launcher;
+    private final CoreAllocation cores;
+    private final LocalZooKeeper zooKeeper;
+    private final @Nullable ChildProcess emulator;
+    private final String storeUri;
+    private final List<LocalNode> nodes;
+
+    private LocalCluster(ClusterSpec spec, ProcessLauncher launcher, CoreAllocation cores) {
+        this.spec = spec;
+        this.launcher = launcher;
+        this.cores = cores;
+        zooKeeper = new LocalZooKeeper(spec.directory().resolve("zookeeper"), this::launchTool);
+        switch (spec.store()) {
+            case StoreSpec.Emulated emulated -> {
+                emulator = launchEmulator(emulated);
+                storeUri = "s3://" + BUCKET + "?endpoint=http://" + emulator.awaitReady();
+            }
+            case StoreSpec.External external -> {
+                emulator = null;
+                storeUri = external.uri();
+            }
+        }
+        launchTool(List.of(
+                        "format",
+                        "--if-absent",
+                        "--store",
+                        storeUri,
+                        "--containers",
+                        Integer.toString(spec.containerCount())))
+                .awaitSuccess();
+        Partition partition = new Partition();
+        nodes = IntStream.range(0, spec.nodeCount())
+                .mapToObj(index -> createNode(index, partition))
+                .toList();
+    }
+
+    /** Starts all processes, formats the store unless it is formatted, and blocks until every node accepts requests. */
+    public static LocalCluster start(ClusterSpec spec) {
+        LocalCluster cluster = startWithoutNodes(spec);
+        try {
+            cluster.startNodes();
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Like {@link #start}, but the caller can write to the formatted store before it calls {@link #startNodes}. */
+    public static LocalCluster startWithoutNodes(ClusterSpec spec) {
+        CoreAllocation cores = new CoreAllocation(spec.nodeCount(), spec.nodeCores());
+        ProcessLauncher launcher =
+                new ProcessLauncher(spec.directory().resolve("logs"), spec.store() instanceof StoreSpec.Emulated);
+        try {
+            return new LocalCluster(spec, launcher, cores);
+        } catch (RuntimeException e) {
+            launcher.close();
+            cores.close();
+            throw e;
+        }
+    }
+
+    /** Starts the nodes that are not running, in parallel, and blocks until each accepts requests. */
+    public void startNodes() {
+        runOnEachNode(node -> {
+            if (!node.isAlive()) {
+                node.start();
+            }
+        });
+    }
+
+    /** Sends SIGKILL to all nodes. They are paused first, so that none starts to take over from another. */
+    public void killNodes() {
+        runOnEachNode(LocalNode::pause);
+        runOnEachNode(LocalNode::kill);
+    }
+
+    public List<LocalNode> getNodes() {
+        return nodes;
+    }
+
+    /** Returns each node's {@code host:port} for clients. */
+    public List<String> getNodeAddresses() {
+        return nodes.stream().map(LocalNode::getAddress).toList();
+    }
+
+    public LocalZooKeeper getZooKeeper() {
+        return zooKeeper;
+    }
+
+    /** Returns the value of the nodes' {@code --store} option. */
+    public String getStoreUri() {
+        return storeUri;
+    }
+
+    /** Returns the emulator's {@code host:port}, or empty if the store is external. */
+    public Optional<String> getEmulatorAddress() {
+        return Optional.ofNullable(emulator).map(ChildProcess::awaitReady);
+    }
+
+    public Path getLogDirectory() {
+        return spec.directory().resolve("logs");
+    }
+
+    /** Returns the usage of all node processes, including those that have exited. */
+    public ResourceUsage sampleNodeUsage() {
+        return nodes.stream().map(LocalNode::sampleUsage).reduce(ResourceUsage.NONE, ResourceUsage::plus);
+    }
+
+    /** Returns the emulator's usage, or empty if the store is external. */
+    public Optional<ResourceUsage> sampleEmulatorUsage() {
+        return Optional.ofNullable(emulator).map(ChildProcess::sampleUsage);
+    }
+
+    /** Describes each node or emulator process that exited without being stopped or killed through this class. */
+    public List<String> describeUnexpectedExits() {
+        return Stream.concat(Stream.ofNullable(emulator), nodes.stream().flatMap(LocalNode::streamProcesses))
+                .flatMap(process -> process.describeUnexpectedExit().stream())
+                .toList();
+    }
+
+    /** Kills all processes. No acknowledged data is lost, unless the emulator holds its objects in memory. */
+    @Override
+    public void close() {
+        nodes.forEach(LocalNode::kill);
+        launcher.close();
+        cores.close();
+    }
+
+    private ChildProcess launchEmulator(StoreSpec.Emulated store) {
+        List<String> arguments =
+                new ArrayList<>(List.of("emulator", "--port", "0", "--profile", store.profile(), "--bucket", BUCKET));
+        arguments.addAll(
+                store.durable()
+                        ? List.of(
+                                "--data-directory",
+                                spec.directory().resolve("store").toString())
+                        : List.of("--memory"));
+        return launchTool(arguments);
+    }
+
+    private ChildProcess launchTool(List<String> arguments) {
+        return launcher.launch(arguments.getFirst(), ProcessLauncher.TOOL_OPTIONS, cores.getSharedCores(), arguments);
+    }
+
+    private LocalNode createNode(int index, Partition partition) {
+        String id = "node-" + index;
+        return new LocalNode(
+                id,
+                spec.firstNodePort() == 0 ? 0 : spec.firstNodePort() + index,
+                options -> launcher.launch(
+                        id,
+                        ProcessLauncher.NODE_OPTIONS,
+                        cores.getNodeCores(index),
+                        Stream.concat(Stream.of("node", "--store", storeUri), options.stream())
+                                .toList()),
+                zooKeeper::getAddress,
+                spec.partitionable() ? new NodeProxies(partition, index) : null);
+    }
+
+    private void runOnEachNode(Consumer<LocalNode> action) {
+        try {
+            CompletableFuture.allOf(nodes.stream()
+                            .map(node ->
+                                    CompletableFuture.runAsync(() -> action.accept(node), Thread::startVirtualThread))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}

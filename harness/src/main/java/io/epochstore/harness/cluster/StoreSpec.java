@@ -1,0 +1,15 @@
+package io.epochstore.harness.cluster;
+
+/** The object store of a {@link LocalCluster}. */
+public sealed interface StoreSpec {
+    /**
+     * An emulator process that the cluster starts.
+     *
+     * @param profile the name of the emulator's latency profile
+     * @param durable whether objects are stored in the cluster's directory; otherwise they are held in memory
+     */
+    record Emulated(String profile, boolean durable) implements StoreSpec {}
+
+    /** An existing store, accessed with the credentials in this process's environment. */
+    record External(String uri) implements StoreSpec {}
+}
