@@ -255,8 +255,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <!-- The simulator opens java.lang to schedule virtual threads itself. -->
-          <argLine>-Xmx4g --add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- The simulator opens java.lang to schedule virtual threads itself, and abandons those of killed processes. -->
+          <argLine>-Xmx4g -Djdk.trackAllThreads=false --add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <environmentVariables>

@@ -73,6 +73,8 @@
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
+          <!-- The launcher compares this jar's modification time with the sources of all modules. -->
+          <forceCreation>true</forceCreation>
         </configuration>
       </plugin>
     </plugins>

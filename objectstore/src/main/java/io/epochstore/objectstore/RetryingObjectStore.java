@@ -1,0 +1,76 @@
+package io.epochstore.objectstore;
+
+import io.epochstore.runtime.Backoff;
+import io.epochstore.runtime.Environment;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repeats creates, reads and listings until their outcome is definite.
+ *
+ * <p>A create is repeated with the same key and bytes, so {@link CreateResult#ALREADY_EXISTS} may refer to the
+ * caller's own object. A delete is attempted once: the collector paces itself by the failures. Cancelling the
+ * environment's task scope ends the retries.
+ */
+public final class RetryingObjectStore implements ObjectStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RetryingObjectStore.class);
+    private static final int ATTEMPTS_BEFORE_WARNING = 10;
+
+    private final ObjectStore delegate;
+    private final Environment environment;
+    private final RetryPolicy policy;
+
+    public RetryingObjectStore(ObjectStore delegate, Environment environment, RetryPolicy policy) {
+        this.delegate = delegate;
+        this.environment = environment;
+        this.policy = policy;
+    }
+
+    @Override
+    public CreateResult create(String key, ByteBuf content) {
+        return callWithRetries(() -> delegate.create(key, content));
+    }
+
+    @Override
+    public Optional<ObjectContent> read(String key, ByteRange range) {
+        return callWithRetries(() -> delegate.read(key, range));
+    }
+
+    @Override
+    public DeleteResult delete(List<String> keys) {
+        return delegate.delete(keys);
+    }
+
+    @Override
+    public ListPage list(String prefix, @Nullable String cursor) {
+        return callWithRetries(() -> delegate.list(prefix, cursor));
+    }
+
+    @Override
+    public OptionalLong estimateTimeMillis() {
+        return delegate.estimateTimeMillis();
+    }
+
+    private <T> T callWithRetries(Supplier<T> request) {
+        var backoff = new Backoff(policy.initialDelay(), policy.maxDelay(), environment.random());
+        for (long attempt = 1; ; attempt++) {
+            try {
+                return request.get();
+            } catch (ObjectStoreException failure) {
+                if (!failure.isRetryable() || attempt == policy.maxAttempts()) {
+                    throw failure;
+                }
+                if (attempt == ATTEMPTS_BEFORE_WARNING) {
+                    LOGGER.warn("Still retrying after {} attempts: {}", attempt, failure.getMessage());
+                }
+                environment.scheduler().sleep(backoff.nextDelay());
+            }
+        }
+    }
+}

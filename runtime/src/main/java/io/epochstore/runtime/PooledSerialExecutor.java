@@ -1,0 +1,56 @@
+package io.epochstore.runtime;
+
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A serial executor that borrows one thread of a shared pool while it has actions to run. */
+final class PooledSerialExecutor implements SerialExecutor {
+    private final ScheduledExecutorService pool;
+    private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger pendingCount = new AtomicInteger();
+
+    PooledSerialExecutor(ScheduledExecutorService pool) {
+        this.pool = pool;
+    }
+
+    @Override
+    public void execute(Runnable action) {
+        actions.add(action);
+        if (pendingCount.getAndIncrement() == 0) {
+            pool.execute(this::runPendingActions);
+        }
+    }
+
+    @Override
+    public Cancellable schedule(Duration delay, Runnable action) {
+        // The flag covers an action whose timer has fired but which is still queued.
+        var cancelled = new AtomicBoolean();
+        Runnable guardedAction = () -> {
+            if (!cancelled.get()) {
+                action.run();
+            }
+        };
+        Future<?> timer =
+                pool.schedule(() -> execute(guardedAction), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+        return () -> {
+            cancelled.set(true);
+            timer.cancel(false);
+        };
+    }
+
+    private void runPendingActions() {
+        do {
+            try {
+                actions.remove().run();
+            } catch (RuntimeException | Error defect) {
+                Futures.reportUncaught(defect);
+            }
+        } while (pendingCount.decrementAndGet() > 0);
+    }
+}

@@ -1,0 +1,79 @@
+package io.epochstore.runtime;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+
+/** The production environment: the system clock, a secure random generator and virtual threads. */
+public final class SystemEnvironment {
+    private SystemEnvironment() {}
+
+    /** Returns an environment whose serial executors share the common pool. */
+    public static Environment create() {
+        return create(() -> new PooledSerialExecutor(ForkJoinPool.commonPool()));
+    }
+
+    /** Returns an environment whose serial executors come from {@code executorFactory}, such as event loops. */
+    public static Environment create(Supplier<SerialExecutor> executorFactory) {
+        // Attempt ids must differ between processes that start at the same instant, so no clock may be the seed.
+        return new Environment(new SystemClock(), new SecureRandom(), new VirtualThreadScheduler(executorFactory));
+    }
+
+    private static final class SystemClock implements Clock {
+        @Override
+        public long nanoTime() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public long currentTimeMillis() {
+            return System.currentTimeMillis();
+        }
+    }
+
+    private record VirtualThreadScheduler(Supplier<SerialExecutor> executorFactory) implements Scheduler {
+        @Override
+        public void start(String name, Runnable task) {
+            Thread.ofVirtual().name(name).start(task);
+        }
+
+        @Override
+        public boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+            return block(() -> future.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS));
+        }
+
+        @Override
+        public void awaitCompletion(CompletableFuture<?> future) {
+            block(future::get);
+        }
+
+        @Override
+        public SerialExecutor newSerialExecutor() {
+            return executorFactory.get();
+        }
+
+        private static boolean block(BlockingGet blockingGet) {
+            try {
+                blockingGet.run();
+                return true;
+            } catch (ExecutionException | CancellationException _) {
+                return true;
+            } catch (TimeoutException _) {
+                return false;
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new CancellationException("thread was interrupted");
+            }
+        }
+    }
+
+    private interface BlockingGet {
+        void run() throws ExecutionException, InterruptedException, TimeoutException;
+    }
+}
