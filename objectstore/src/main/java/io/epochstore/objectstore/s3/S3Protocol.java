@@ -1,0 +1,67 @@
+package io.epochstore.objectstore.s3;
+
+import com.google.common.primitives.Ints;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectStoreException.Kind;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Set;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** The header values, error classes and timeouts of S3 requests. */
+final class S3Protocol {
+    static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration BASE_REQUEST_TIMEOUT = Duration.ofSeconds(10);
+    private static final long MIN_BYTES_PER_MILLISECOND = 1000;
+    private static final Set<String> THROTTLING_CODES = Set.of("SlowDown", "ServiceUnavailable");
+    /** Errors with a 4xx status, or with none in a DeleteObjects result, that a later attempt can avoid. */
+    private static final Set<String> TRANSIENT_CODES = Set.of(
+            "BadDigest",
+            "ExpiredToken",
+            "IncompleteBody",
+            "InternalError",
+            "OperationAborted",
+            "RequestTimeTooSkewed",
+            "RequestTimeout",
+            "TokenRefreshRequired",
+            "XAmzContentChecksumMismatch");
+
+    private S3Protocol() {}
+
+    /** Returns how long one attempt that transfers {@code sizeBytes} may take. */
+    static Duration getRequestTimeout(long sizeBytes) {
+        return BASE_REQUEST_TIMEOUT.plusMillis(sizeBytes / MIN_BYTES_PER_MILLISECOND);
+    }
+
+    static Kind classifyError(int statusCode, String errorCode) {
+        if (statusCode == 429 || statusCode == 503 || THROTTLING_CODES.contains(errorCode)) {
+            return Kind.THROTTLED;
+        }
+        boolean isServerError = statusCode >= 500 && statusCode != 501;
+        return isServerError || statusCode == 408 || statusCode == 409 || TRANSIENT_CODES.contains(errorCode)
+                ? Kind.TRANSIENT
+                : Kind.REJECTED;
+    }
+
+    /** Returns the Range header, or null for the whole object. */
+    static @Nullable String formatRange(ByteRange range) {
+        return switch (range) {
+            case ByteRange.All() -> null;
+            case ByteRange.Bounded(long offset, int length) -> "bytes=" + offset + "-" + (offset + length - 1);
+            case ByteRange.Suffix(int length) -> "bytes=-" + length;
+        };
+    }
+
+    /** Returns the x-amz-checksum-crc32c header for the readable bytes of {@code content}. */
+    static String computeChecksum(ByteBuf content) {
+        var checksum = new CRC32C();
+        for (ByteBuffer component : content.nioBuffers()) {
+            checksum.update(component);
+        }
+        return Base64.getEncoder().encodeToString(Ints.toByteArray((int) checksum.getValue()));
+    }
+}
