@@ -20,4 +20,14 @@ public record ContainerStore(ObjectStore objects, UUID clusterId, int containerI
     public boolean isSuperseded(long epoch) {
         return objects.exists(new EpochKey(containerId, epoch + 1).format());
     }
+
+    /**
+     * Returns the exception for an unexpectedly absent {@code key}: a {@link FencedException} if an epoch after {@code
+     * ownEpoch} exists and so may have collected it, or else a {@link CorruptObjectException}. Blocks for one GET.
+     */
+    public RuntimeException diagnoseMissingObject(ChunkKey key, long ownEpoch, String detail) {
+        return isSuperseded(ownEpoch)
+                ? new FencedException(key, "the object is absent and epoch " + ownEpoch + " is superseded")
+                : CorruptObjectException.forMissingObject(key, detail);
+    }
 }

@@ -11,7 +11,7 @@ public final class Format {
     public static final int MAX_CONTAINERS = 1 << 16;
 
     /** An owner starts the PUT of log slot {@code n} only when all slots up to {@code n - LOG_WINDOW} are committed. */
-    public static final int LOG_WINDOW = 8;
+    public static final int LOG_WINDOW = 32;
 
     /** A journal record whose offset is a multiple of this is a snapshot. */
     public static final int SNAPSHOT_INTERVAL = 16;

@@ -1,0 +1,17 @@
+package io.epochstore.core.layout;
+
+/** What a read of a log or journal slot found. */
+public sealed interface Slot<T> {
+    /** No object. This says nothing about any later time. */
+    record Absent<T>() implements Slot<T> {}
+
+    /** A seal. */
+    record Sealed<T>() implements Slot<T> {}
+
+    /**
+     * Content that the epoch's owner wrote.
+     *
+     * @param committedOffset the owner had committed every slot below this offset when it wrote the content
+     */
+    record Written<T>(T content, long committedOffset) implements Slot<T> {}
+}

@@ -1,0 +1,38 @@
+package io.epochstore.core.layout;
+
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.CreateResult;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.Arrays;
+
+/** The owner's side of fencing, shared by the log and the journal. */
+public final class SlotWriter {
+    private SlotWriter() {}
+
+    /**
+     * Returns once {@code key} holds {@code content}. Blocks.
+     *
+     * @param content borrowed; starts with an {@link Envelope} that contains the checksums of all following bytes
+     * @throws FencedException if a seal holds the slot, or a later epoch has collected it
+     */
+    public static void writeSlot(ContainerStore store, SystemChunkKey key, ByteBuf content) {
+        if (store.objects().create(key.format(), content) == CreateResult.CREATED) {
+            return;
+        }
+        // An earlier attempt whose response was lost may have created the object.
+        byte[] prefix = ByteBufUtil.getBytes(content, content.readerIndex(), Envelope.PREFIX_BYTES);
+        byte[] expected =
+                ByteBufUtil.getBytes(content, content.readerIndex(), Envelope.readLength(key.format(), prefix));
+        byte[] stored = store.objects()
+                .readBytes(key.format(), ByteRange.of(0, expected.length))
+                .orElseThrow(() -> store.diagnoseMissingObject(key, key.epoch(), "a create found it present"));
+        if (Arrays.equals(stored, expected)) {
+            return;
+        }
+        if (Envelope.decodeUnlessSeal(store.clusterId(), key, stored).isEmpty()) {
+            throw new FencedException(key, "the slot is sealed");
+        }
+        throw new CorruptObjectException(key, "it holds neither a seal nor its owner's content");
+    }
+}

@@ -1,0 +1,49 @@
+package io.epochstore.core.log;
+
+import io.epochstore.core.api.RetentionPolicy;
+import java.util.UUID;
+
+/** A user operation with its resulting values, so that replay needs neither payloads nor tables. */
+public sealed interface LogOperation {
+    long segmentId();
+
+    /** Creates an empty segment. {@code creationToken} identifies the request, for deduplicating its retries. */
+    record CreateSegment(long segmentId, String name, RetentionPolicy retention, long creationToken)
+            implements LogOperation {}
+
+    /** Starts a generation of a writer, which fences its earlier generations. */
+    record OpenWriter(long segmentId, UUID writerId, long generation) implements LogOperation {}
+
+    /**
+     * Appends {@code length} bytes at the segment offset {@code offset}.
+     *
+     * @param acknowledgedSequence the highest sequence whose result the writer had seen
+     * @param crc32c the client's checksum of the payload
+     */
+    record AppendData(
+            long segmentId,
+            UUID writerId,
+            long generation,
+            long sequence,
+            long acknowledgedSequence,
+            long offset,
+            int length,
+            int crc32c)
+            implements LogOperation {
+        public long getEndOffset() {
+            return offset + length;
+        }
+    }
+
+    /** Makes a segment read-only. */
+    record SealSegment(long segmentId) implements LogOperation {}
+
+    /** Discards the bytes before {@code startOffset}. */
+    record TruncateSegment(long segmentId, long startOffset) implements LogOperation {}
+
+    /** Deletes a segment and frees its name. */
+    record DeleteSegment(long segmentId, String name) implements LogOperation {}
+
+    /** Replaces a segment's retention policy. */
+    record SetRetention(long segmentId, RetentionPolicy retention) implements LogOperation {}
+}

@@ -1,0 +1,34 @@
+package io.epochstore.core.log;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
+
+/**
+ * One segment's part of a log chunk. Its payloads are contiguous both in the segment and in the chunk.
+ *
+ * @param operations in commit order
+ * @param startOffset the segment offset of the first appended byte, or 0 if there is no append
+ * @param payloadPosition the index of that byte in the log chunk
+ * @param payloadLength the total length of the appends
+ */
+public record SegmentOperations(
+        long segmentId, List<LogOperation> operations, long startOffset, int payloadPosition, int payloadLength) {
+    public SegmentOperations {
+        operations = List.copyOf(operations);
+    }
+
+    public long getEndOffset() {
+        return startOffset + payloadLength;
+    }
+
+    /** Returns the index in the log chunk of the byte at {@code segmentOffset}, which may be the end offset. */
+    public int getPosition(long segmentOffset) {
+        checkArgument(
+                segmentOffset >= startOffset && segmentOffset <= getEndOffset(),
+                "segmentOffset %s is outside the payload at offset %s",
+                segmentOffset,
+                startOffset);
+        return payloadPosition + (int) (segmentOffset - startOffset);
+    }
+}
