@@ -1,0 +1,138 @@
+package io.epochstore.client;
+
+import io.epochstore.protocol.v1.AdminResponse;
+import io.epochstore.protocol.v1.AdminServiceGrpc;
+import io.epochstore.protocol.v1.DrainNodeRequest;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.GetClusterStatusRequest;
+import io.epochstore.protocol.v1.GetClusterStatusResponse;
+import io.epochstore.protocol.v1.GetNodeStatusRequest;
+import io.epochstore.protocol.v1.MoveContainerRequest;
+import io.epochstore.protocol.v1.MoveContainerResponse;
+import io.epochstore.protocol.v1.NodeReport;
+import io.epochstore.protocol.v1.Route;
+import io.epochstore.protocol.v1.RunMaintenanceRequest;
+import io.epochstore.protocol.v1.SetRetentionPausedRequest;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** Inspects and operates a cluster. Thread-safe. Its futures behave like those of {@link EpochstoreClient}. */
+public final class AdminClient {
+    private static final Duration NODE_STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final UnaryMethod<GetClusterStatusRequest, GetClusterStatusResponse> GET_TOPOLOGY =
+            UnaryMethod.ofQuery(
+                    AdminServiceGrpc.getGetClusterStatusMethod(), response -> ErrorDetail.getDefaultInstance());
+    private static final UnaryMethod<GetNodeStatusRequest, NodeReport> GET_NODE_STATUS = UnaryMethod.ofQuery(
+            AdminServiceGrpc.getGetNodeStatusMethod(), response -> ErrorDetail.getDefaultInstance());
+    private static final UnaryMethod<MoveContainerRequest, MoveContainerResponse> MOVE =
+            UnaryMethod.ofMutation(AdminServiceGrpc.getMoveContainerMethod(), MoveContainerResponse::getError);
+
+    private final Transport transport;
+    private final RoutingTable routes;
+    private final Destination anyNode;
+    private final Duration requestTimeout;
+    private final Duration maintenanceTimeout;
+
+    AdminClient(Transport transport, RoutingTable routes, Destination anyNode, ClientConfig config) {
+        this.transport = transport;
+        this.routes = routes;
+        this.anyNode = anyNode;
+        this.requestTimeout = config.requestTimeout;
+        this.maintenanceTimeout = config.maintenanceTimeout;
+    }
+
+    /** Returns the nodes and the owner of each container, as one node knows them. */
+    public CompletableFuture<GetClusterStatusResponse> getTopology() {
+        return sendRequest(() -> anyNode, GET_TOPOLOGY, GetClusterStatusRequest.getDefaultInstance(), requestTimeout);
+    }
+
+    /** Returns the report of the node at {@code address}, with a timeout of 2 seconds. */
+    public CompletableFuture<NodeReport> getNodeStatus(String address) {
+        ClientConfig.validateAddress(address);
+        Destination node = new Destination();
+        node.setAddress(address);
+        return sendRequest(() -> node, GET_NODE_STATUS, GetNodeStatusRequest.getDefaultInstance(), NODE_STATUS_TIMEOUT);
+    }
+
+    /** Returns the topology, and the report of every node that responds within 2 seconds. */
+    public CompletableFuture<ClusterStatus> getClusterStatus() {
+        return getTopology().thenCompose(topology -> {
+            Map<String, NodeReport> reports = new ConcurrentHashMap<>();
+            CompletableFuture<?>[] requests = topology.getNodesList().stream()
+                    .map(node -> getNodeStatus(node.getAddress())
+                            .thenAccept(report -> reports.put(report.getNodeId(), report)))
+                    .toArray(CompletableFuture<?>[]::new);
+            return CompletableFuture.allOf(requests)
+                    .handle((unused, nodeFailure) -> new ClusterStatus(topology, reports));
+        });
+    }
+
+    /** Moves a container by a planned handoff, and returns its route once the target serves it. */
+    public CompletableFuture<Route> moveContainer(int containerId, String targetNodeId) {
+        MoveContainerRequest request = MoveContainerRequest.newBuilder()
+                .setContainerId(containerId)
+                .setTargetNodeId(targetNodeId)
+                .build();
+        return sendRequest(() -> anyNode, MOVE, request, requestTimeout).thenApply(MoveContainerResponse::getRoute);
+    }
+
+    /** Moves all containers off a node, and excludes it from placement until it restarts. */
+    public CompletableFuture<Void> drainNode(String nodeId) {
+        DrainNodeRequest request =
+                DrainNodeRequest.newBuilder().setNodeId(nodeId).build();
+        return sendCommand(() -> anyNode, AdminServiceGrpc.getDrainNodeMethod(), request, maintenanceTimeout);
+    }
+
+    /** Pauses or resumes truncation by retention policies in the whole cluster. */
+    public CompletableFuture<Void> setRetentionPaused(boolean paused) {
+        SetRetentionPausedRequest request =
+                SetRetentionPausedRequest.newBuilder().setPaused(paused).build();
+        return sendCommand(() -> anyNode, AdminServiceGrpc.getSetRetentionPausedMethod(), request, requestTimeout);
+    }
+
+    /** Moves every retained byte that a container acknowledged before this call into segment chunks. */
+    public CompletableFuture<Void> compactContainer(int containerId) {
+        return runMaintenance(containerId, RunMaintenanceRequest.Task.COMPACT, 0);
+    }
+
+    /** Deletes all garbage of a container. */
+    public CompletableFuture<Void> collectContainer(int containerId) {
+        return runMaintenance(containerId, RunMaintenanceRequest.Task.COLLECT, 0);
+    }
+
+    /** Lists a container's objects of {@code minimumEpoch} and later (0 for all), and marks the unreferenced ones. */
+    public CompletableFuture<Void> auditContainer(int containerId, long minimumEpoch) {
+        return runMaintenance(containerId, RunMaintenanceRequest.Task.AUDIT, minimumEpoch);
+    }
+
+    private CompletableFuture<Void> runMaintenance(
+            int containerId, RunMaintenanceRequest.Task task, long minimumEpoch) {
+        RunMaintenanceRequest request = RunMaintenanceRequest.newBuilder()
+                .setContainerId(containerId)
+                .setTask(task)
+                .setMinimumEpoch(minimumEpoch)
+                .build();
+        return sendCommand(
+                () -> routes.getRoute(containerId),
+                AdminServiceGrpc.getRunMaintenanceMethod(),
+                request,
+                maintenanceTimeout);
+    }
+
+    private <Q> CompletableFuture<Void> sendCommand(
+            Supplier<Destination> destination, MethodDescriptor<Q, AdminResponse> method, Q request, Duration timeout) {
+        return sendRequest(destination, UnaryMethod.ofMutation(method, AdminResponse::getError), request, timeout)
+                .thenAccept(response -> {});
+    }
+
+    private <Q, R> CompletableFuture<R> sendRequest(
+            Supplier<Destination> destination, UnaryMethod<Q, R> method, Q request, Duration timeout) {
+        return transport
+                .getLoop()
+                .toCallbackFuture(UnaryOperation.send(transport, destination, method, request, timeout));
+    }
+}

@@ -1,0 +1,103 @@
+package io.epochstore.client;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries appends from application threads to the nodes: {@link SegmentWriter}, then on the event loop
+ * {@link WriterSession}, {@link ContainerAppendQueue} and {@link AppendStream}. Appends cross to the loop once per
+ * linger interval. Confined to the loop, except for {@link #submitAppend} and the getters of final fields.
+ */
+final class AppendPipeline {
+    private static final int TIMEOUT_CHECKS_PER_TIMEOUT = 10;
+
+    /** Bounds one loop task while application threads submit faster than the loop accepts. */
+    private static final int MAX_APPENDS_PER_DRAIN = 16_384;
+
+    private final Transport transport;
+    private final RoutingTable routes;
+    private final AppendBuffer buffer;
+    private final Duration linger;
+    private final Duration timeout;
+    private final Queue<PendingAppend> submitted = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean drainScheduled = new AtomicBoolean();
+    private final Map<Integer, ContainerAppendQueue> queues = new HashMap<>();
+    private final Map<String, AppendStream> streams = new HashMap<>();
+    private EventLoop.@Nullable Timer timeoutTimer;
+
+    AppendPipeline(Transport transport, RoutingTable routes, ClientConfig config) {
+        this.transport = transport;
+        this.routes = routes;
+        this.buffer = new AppendBuffer(config.appendBufferBytes, routes.getContainerCount());
+        this.linger = config.linger;
+        this.timeout = config.requestTimeout;
+        transport.getLoop().execute(() -> transport.addCloseListener(this::failAllWriters));
+    }
+
+    EventLoop getLoop() {
+        return transport.getLoop();
+    }
+
+    AppendBuffer getBuffer() {
+        return buffer;
+    }
+
+    /** Accepts an append whose memory is reserved. A writer submits its appends in sequence order. */
+    void submitAppend(PendingAppend append) {
+        submitted.add(append);
+        if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
+            getLoop().schedule(linger, this::drainSubmitted);
+        }
+    }
+
+    ContainerAppendQueue getQueue(int containerId) {
+        return queues.computeIfAbsent(containerId, id -> new ContainerAppendQueue(this, id, routes.getRoute(id)));
+    }
+
+    AppendStream getStream(String address) {
+        return streams.computeIfAbsent(address, key -> new AppendStream(this, transport, routes, key));
+    }
+
+    void removeStream(AppendStream stream) {
+        streams.remove(stream.getAddress(), stream);
+    }
+
+    private void drainSubmitted() {
+        for (int count = 0; count < MAX_APPENDS_PER_DRAIN && !submitted.isEmpty(); count++) {
+            PendingAppend append = submitted.remove();
+            if (transport.isClosed()) {
+                append.writer.fail(UnavailableException.forClosedClient());
+            }
+            append.writer.addAppend(append);
+        }
+        boolean backlogged = !submitted.isEmpty();
+        drainScheduled.set(false);
+        if (!submitted.isEmpty() && drainScheduled.compareAndSet(false, true)) {
+            getLoop().schedule(backlogged ? Duration.ZERO : linger, this::drainSubmitted);
+        }
+        scheduleTimeoutCheck();
+    }
+
+    private void scheduleTimeoutCheck() {
+        if (timeoutTimer == null && !buffer.isEmpty()) {
+            timeoutTimer = getLoop().schedule(timeout.dividedBy(TIMEOUT_CHECKS_PER_TIMEOUT), () -> {
+                timeoutTimer = null;
+                queues.values().forEach(queue -> queue.expireAppends(timeout));
+                scheduleTimeoutCheck();
+            });
+        }
+    }
+
+    private void failAllWriters() {
+        if (timeoutTimer != null) {
+            timeoutTimer.cancel();
+        }
+        UnavailableException cause = UnavailableException.forClosedClient();
+        queues.values().forEach(queue -> queue.failAllWriters(cause));
+    }
+}

@@ -1,0 +1,15 @@
+package io.epochstore.client;
+
+/**
+ * A durable append.
+ *
+ * @param sequence the append's sequence in its writer
+ * @param offset the segment offset of its first byte, or {@link #UNKNOWN_OFFSET}
+ */
+public record AppendResult(long sequence, long offset) {
+    /**
+     * The offset of a resent append that is durable, but whose offset the node dropped after an earlier writer had
+     * received it. Only a writer from {@link EpochstoreClient#resumeWriter} can return it.
+     */
+    public static final long UNKNOWN_OFFSET = -1;
+}

@@ -1,0 +1,109 @@
+package io.epochstore.client;
+
+import io.epochstore.protocol.v1.AppendReply;
+import io.epochstore.protocol.v1.AppendRequest;
+import io.epochstore.protocol.v1.AppendResponse;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The append stream to one node. It takes appends from its containers' queues in round-robin order, only as fast as
+ * gRPC flow control accepts them, and ends when its last queue detaches. Confined to the event loop.
+ */
+final class AppendStream implements NodeCall.Handler<AppendResponse> {
+    private final AppendPipeline pipeline;
+    private final RoutingTable routes;
+    private final String address;
+    private final NodeCall<AppendRequest, AppendResponse> call;
+    private final Set<ContainerAppendQueue> attachedQueues = new HashSet<>();
+    private final Set<ContainerAppendQueue> scheduledQueues = new LinkedHashSet<>();
+    private boolean sendScheduled;
+
+    AppendStream(AppendPipeline pipeline, Transport transport, RoutingTable routes, String address) {
+        this.pipeline = pipeline;
+        this.routes = routes;
+        this.address = address;
+        call = transport.startCall(address, SegmentServiceGrpc.getAppendMethod(), this);
+        call.requestAllResponses();
+    }
+
+    String getAddress() {
+        return address;
+    }
+
+    /** Attaches {@code queue} and sends its appends after the current loop task, together with those of other queues. */
+    void scheduleQueue(ContainerAppendQueue queue) {
+        attachedQueues.add(queue);
+        scheduledQueues.add(queue);
+        scheduleSend();
+    }
+
+    void detachQueue(ContainerAppendQueue queue) {
+        attachedQueues.remove(queue);
+        scheduledQueues.remove(queue);
+        if (attachedQueues.isEmpty()) {
+            pipeline.removeStream(this);
+            call.cancel();
+        }
+    }
+
+    @Override
+    public void onReady() {
+        scheduleSend();
+    }
+
+    @Override
+    public void onResponse(AppendResponse response) {
+        Map<Integer, ErrorDetail> retryableErrors = new HashMap<>();
+        for (AppendReply reply : response.getRepliesList()) {
+            int containerId = ContainerAppendQueue.getContainerOfRequest(reply.getRequestId());
+            pipeline.getQueue(containerId).onReply(reply);
+            if (reply.hasError() && Errors.isRetryable(reply.getError())) {
+                retryableErrors.put(containerId, reply.getError());
+            }
+        }
+        // A redirect makes a queue ignore its outstanding replies, so those of this message are applied first.
+        retryableErrors.forEach(
+                (containerId, error) -> routes.getRoute(containerId).reportFailure(address, error));
+    }
+
+    @Override
+    public void onClose(ErrorDetail error) {
+        pipeline.removeStream(this);
+        List.copyOf(attachedQueues).forEach(queue -> queue.onStreamFailure(this, error));
+    }
+
+    private void scheduleSend() {
+        if (!sendScheduled && !scheduledQueues.isEmpty()) {
+            sendScheduled = true;
+            pipeline.getLoop().execute(this::sendBatch);
+        }
+    }
+
+    /** Sends one message per loop task, so that a long backlog does not delay replies or other nodes. */
+    private void sendBatch() {
+        sendScheduled = false;
+        if (!call.isReady()) {
+            return;
+        }
+        AppendBatch batch = new AppendBatch();
+        while (!scheduledQueues.isEmpty()) {
+            ContainerAppendQueue queue = scheduledQueues.iterator().next();
+            scheduledQueues.remove(queue);
+            if (queue.fillBatch(this, batch)) {
+                scheduledQueues.add(queue);
+                break;
+            }
+        }
+        if (!batch.isEmpty()) {
+            call.send(batch.toRequest());
+        }
+        scheduleSend();
+    }
+}

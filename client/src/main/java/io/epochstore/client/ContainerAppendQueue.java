@@ -1,0 +1,219 @@
+package io.epochstore.client;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import io.epochstore.protocol.v1.AppendReply;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The appends of all writers to one container, in the order in which they are sent. Confined to the event loop.
+ *
+ * <p>Retransmission is go-back-N. After a retryable error the queue stops sending, waits for the remaining replies and
+ * a backoff, and resends every unresolved append in its original order. When the owner changes or the stream fails, it
+ * does so without waiting for replies. Deduplication at the node makes a resent append harmless.
+ */
+final class ContainerAppendQueue {
+    /** A request id is a serial number above the container id, so that a reply needs no look-up table. */
+    private static final int CONTAINER_ID_BITS = 16;
+
+    private final AppendPipeline pipeline;
+    private final int containerId;
+    private final ContainerRoute route;
+    private final Backoff backoff = new Backoff();
+
+    // From oldest to newest, appends are in awaitingRetry, inFlight and unsent. Any of them may already be resolved.
+    private final Deque<PendingAppend> awaitingRetry = new ArrayDeque<>();
+    private final Deque<PendingAppend> inFlight = new ArrayDeque<>();
+    private final Deque<PendingAppend> unsent = new ArrayDeque<>();
+
+    /** Replies that arrived before that of the oldest append in flight, by serial number. */
+    private final Map<Long, AppendReply> earlyReplies = new HashMap<>();
+
+    private long firstInFlightSerial;
+    private @Nullable AppendStream stream;
+    private EventLoop.@Nullable Timer backoffTimer;
+    private @Nullable ErrorDetail lastError;
+
+    ContainerAppendQueue(AppendPipeline pipeline, int containerId, ContainerRoute route) {
+        this.pipeline = pipeline;
+        this.containerId = containerId;
+        this.route = route;
+        route.addListener(this::onRouteChange);
+    }
+
+    static int getContainerOfRequest(long requestId) {
+        return (int) (requestId & ((1 << CONTAINER_ID_BITS) - 1));
+    }
+
+    void addAppend(PendingAppend append) {
+        append.enqueueNanos = System.nanoTime();
+        unsent.add(append);
+        if (unsent.size() == 1) {
+            requestSend();
+        }
+    }
+
+    /** Moves appends into {@code batch}, if {@code sender} is still this queue's stream. Returns whether more remain. */
+    boolean fillBatch(AppendStream sender, AppendBatch batch) {
+        if (!sender.equals(stream) || !awaitingRetry.isEmpty()) {
+            return false;
+        }
+        while (!unsent.isEmpty()) {
+            if (!batch.hasRoom(unsent.element().payload.size())) {
+                return true;
+            }
+            PendingAppend append = unsent.remove();
+            if (!append.isResolved()) {
+                long requestId = ((firstInFlightSerial + inFlight.size()) << CONTAINER_ID_BITS) | containerId;
+                batch.addAppend(append.writer.createHeader(append, requestId), append.payload);
+                append.ambiguousAttemptCount++;
+                inFlight.add(append);
+            }
+        }
+        return false;
+    }
+
+    void onReply(AppendReply reply) {
+        long serial = reply.getRequestId() >>> CONTAINER_ID_BITS;
+        if (serial < firstInFlightSerial) {
+            return;
+        }
+        if (serial > firstInFlightSerial) {
+            earlyReplies.put(serial, reply);
+            return;
+        }
+        AppendReply next = reply;
+        while (next != null) {
+            firstInFlightSerial++;
+            applyReply(inFlight.remove(), next);
+            next = earlyReplies.isEmpty() ? null : earlyReplies.remove(firstInFlightSerial);
+        }
+        if (inFlight.isEmpty() && !awaitingRetry.isEmpty()) {
+            retryAfterBackoff();
+        }
+    }
+
+    void onStreamFailure(AppendStream failedStream, ErrorDetail error) {
+        if (!failedStream.equals(stream)) {
+            return;
+        }
+        lastError = error;
+        retryAfterBackoff();
+        if (Errors.isRetryable(error)) {
+            route.reportFailure(failedStream.getAddress(), error);
+        } else {
+            failAllWriters(new RequestRefusedException(error));
+        }
+    }
+
+    /** Fails the writer of each append that has been in this queue for longer than {@code timeout}. */
+    void expireAppends(Duration timeout) {
+        long nowNanos = System.nanoTime();
+        long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+        List<PendingAppend> expired = streamAppends()
+                .takeWhile(append -> nowNanos - append.enqueueNanos > timeoutNanos)
+                .toList();
+        if (!expired.isEmpty()) {
+            failWriters(
+                    expired, UnavailableException.forTimeout("append to container " + containerId, timeout, lastError));
+            requestSend();
+        }
+    }
+
+    void failAllWriters(EpochstoreException cause) {
+        failWriters(streamAppends().toList(), cause);
+    }
+
+    private void failWriters(List<PendingAppend> appends, EpochstoreException cause) {
+        for (PendingAppend append : appends) {
+            if (!append.isResolved()) {
+                append.writer.fail(cause);
+            }
+        }
+        rewind();
+        unsent.removeIf(PendingAppend::isResolved);
+    }
+
+    private Stream<PendingAppend> streamAppends() {
+        return Streams.stream(Iterables.concat(awaitingRetry, inFlight, unsent));
+    }
+
+    private void applyReply(PendingAppend append, AppendReply reply) {
+        if (append.isResolved()) {
+            return;
+        }
+        ErrorDetail error = reply.getError();
+        boolean applied = !reply.hasError() || error.getReason() == ErrorReason.SEQUENCE_EXPIRED;
+        if (!applied && !Errors.isAmbiguous(error)) {
+            append.ambiguousAttemptCount--;
+        }
+        if (!append.writer.isOldest(append)) {
+            // An earlier append of this writer awaits a retry, which decides whether this reply stands.
+            awaitingRetry.add(append);
+        } else if (applied) {
+            backoff.recordSuccess();
+            lastError = null;
+            append.writer.acknowledgeOldest(reply.hasError() ? AppendResult.UNKNOWN_OFFSET : reply.getOffset());
+        } else if (Errors.isRetryable(error)) {
+            lastError = error;
+            awaitingRetry.add(append);
+        } else {
+            append.writer.refuseOldest(error);
+        }
+    }
+
+    private void onRouteChange() {
+        if (stream == null || !stream.getAddress().equals(route.getAddress())) {
+            rewind();
+            requestSend();
+        }
+    }
+
+    private void retryAfterBackoff() {
+        rewind();
+        backoffTimer = pipeline.getLoop().schedule(backoff.recordFailure(), () -> {
+            backoffTimer = null;
+            requestSend();
+        });
+    }
+
+    /** Detaches from the stream, ends any backoff and makes every append unsent. Outstanding replies will be ignored. */
+    private void rewind() {
+        if (backoffTimer != null) {
+            backoffTimer.cancel();
+            backoffTimer = null;
+        }
+        if (stream != null) {
+            stream.detachQueue(this);
+            stream = null;
+        }
+        firstInFlightSerial += inFlight.size();
+        earlyReplies.clear();
+        awaitingRetry.addAll(inFlight);
+        inFlight.clear();
+        while (!awaitingRetry.isEmpty()) {
+            unsent.addFirst(awaitingRetry.removeLast());
+        }
+    }
+
+    private void requestSend() {
+        String address = route.getAddress();
+        if (backoffTimer != null || address == null || unsent.isEmpty()) {
+            return;
+        }
+        if (stream == null) {
+            stream = pipeline.getStream(address);
+        }
+        stream.scheduleQueue(this);
+    }
+}

@@ -1,0 +1,49 @@
+package io.epochstore.client;
+
+import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.Route;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner of one container, as far as the client knows.
+ *
+ * <p>A serving route is superseded only by one with a higher epoch. A redirect to a node that has yet to claim its
+ * epoch is tentative: the takeover may fail, so a failure at that node restores the last serving route.
+ */
+final class ContainerRoute extends Destination {
+    private @Nullable Route servingRoute;
+
+    /** Adopts {@code route} if it is a serving route that is newer than the known one. */
+    void offerRoute(Route route) {
+        if (route.getServing() && isNewer(route)) {
+            servingRoute = route;
+            publishAddress(route.getAddress());
+        }
+    }
+
+    @Override
+    void reportFailure(String failedAddress, ErrorDetail error) {
+        Route redirect = error.getRedirect();
+        if (redirect.getServing() && isNewer(redirect)) {
+            offerRoute(redirect);
+            return;
+        }
+        boolean ownerInDoubt =
+                error.getReason() == ErrorReason.NOT_OWNER || error.getReason() == ErrorReason.OUTCOME_UNKNOWN;
+        if (!ownerInDoubt || !failedAddress.equals(getAddress())) {
+            return;
+        }
+        if (!isNewer(redirect)) {
+            setAddress(servingRoute == null ? null : servingRoute.getAddress());
+        } else if (!redirect.getAddress().equals(failedAddress)) {
+            publishAddress(redirect.getAddress());
+        }
+    }
+
+    private boolean isNewer(Route route) {
+        return !route.getAddress().isEmpty()
+                && (servingRoute == null || Routing.VERSION_ORDER.compare(route, servingRoute) > 0);
+    }
+}

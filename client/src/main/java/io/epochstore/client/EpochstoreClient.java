@@ -1,0 +1,318 @@
+package io.epochstore.client;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.ByteString;
+import io.epochstore.protocol.v1.CreateSegmentRequest;
+import io.epochstore.protocol.v1.DeleteSegmentRequest;
+import io.epochstore.protocol.v1.DeleteSegmentResponse;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.FindOffsetRequest;
+import io.epochstore.protocol.v1.FindOffsetResponse;
+import io.epochstore.protocol.v1.GetSegmentInfoRequest;
+import io.epochstore.protocol.v1.SealSegmentRequest;
+import io.epochstore.protocol.v1.SegmentResponse;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.protocol.v1.SetRetentionRequest;
+import io.epochstore.protocol.v1.TruncateSegmentRequest;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * A connection to an Epochstore cluster. Thread-safe; a process normally needs one.
+ *
+ * <pre>{@code
+ * try (EpochstoreClient client = EpochstoreClient.connect("127.0.0.1:7400")) {
+ *     long segmentId = client.createSegment("trucks/17").join().segmentId();
+ *     SegmentWriter writer = client.openWriter(segmentId).join();
+ *     long offset = writer.append(payload).join().offset();
+ *     ByteString data = client.read(segmentId, offset, payload.length).join();
+ * }
+ * }</pre>
+ *
+ * <p>The client follows takeovers and retries until the request timeout, so a caller sees a takeover only as latency.
+ * A future fails with an {@link EpochstoreException}. Futures complete on the client's single callback thread: a
+ * dependent stage that blocks delays all other results, and one that waits for another future of this client deadlocks.
+ */
+public final class EpochstoreClient implements AutoCloseable {
+    private static final UnaryMethod<GetSegmentInfoRequest, SegmentResponse> GET_INFO =
+            UnaryMethod.ofQuery(SegmentServiceGrpc.getGetSegmentInfoMethod(), SegmentResponse::getError);
+    private static final UnaryMethod<FindOffsetRequest, FindOffsetResponse> FIND_OFFSET =
+            UnaryMethod.ofQuery(SegmentServiceGrpc.getFindOffsetMethod(), FindOffsetResponse::getError);
+    private static final UnaryMethod<DeleteSegmentRequest, DeleteSegmentResponse> DELETE = UnaryMethod.ofMutation(
+            SegmentServiceGrpc.getDeleteSegmentMethod(),
+            response -> response.getError().getReason() == ErrorReason.SEGMENT_NOT_FOUND
+                    ? ErrorDetail.getDefaultInstance()
+                    : response.getError());
+
+    private final Transport transport;
+    private final EventLoop loop;
+    private final RoutingTable routes;
+    private final Duration requestTimeout;
+    private final WriterOpener writerOpener;
+    private final AppendPipeline appendPipeline;
+    private final SubscriptionStreams subscriptionStreams;
+    private final AdminClient admin;
+
+    private EpochstoreClient(Transport transport, RoutingTable routes, Destination anyNode, ClientConfig config) {
+        this.transport = transport;
+        this.loop = transport.getLoop();
+        this.routes = routes;
+        this.requestTimeout = config.requestTimeout;
+        this.writerOpener = new WriterOpener(transport, routes, config);
+        this.appendPipeline = new AppendPipeline(transport, routes, config);
+        this.subscriptionStreams = new SubscriptionStreams(transport, config.subscriptionWindowBytes);
+        this.admin = new AdminClient(transport, routes, anyNode, config);
+    }
+
+    /** Connects with the default settings through any one of the {@code host:port} addresses. */
+    public static EpochstoreClient connect(String... bootstrapAddresses) {
+        return connect(new ClientConfig(List.of(bootstrapAddresses)));
+    }
+
+    /**
+     * Connects to a cluster, and blocks until a bootstrap node has sent its routes.
+     *
+     * @throws UnavailableException if none has within the connect timeout
+     * @throws RequestRefusedException if a node refuses the credentials
+     */
+    public static EpochstoreClient connect(ClientConfig config) {
+        var transport = new Transport(new EventLoop(), config.credentials);
+        var watcher = new RouteWatcher(transport, config.bootstrapAddresses);
+        try {
+            RoutingTable routes = Errors.awaitResult(watcher.start(config.connectTimeout));
+            return new EpochstoreClient(transport, routes, watcher.getResponsiveNode(), config);
+        } catch (EpochstoreException failure) {
+            transport.getLoop().execute(transport::close);
+            throw failure;
+        }
+    }
+
+    /** Returns the number of containers, which is fixed for a cluster. */
+    public int getContainerCount() {
+        return routes.getContainerCount();
+    }
+
+    /** Returns the administrative calls, which share this client's connections. */
+    public AdminClient getAdmin() {
+        return admin;
+    }
+
+    /** Creates an empty segment that keeps all its bytes. */
+    public CompletableFuture<SegmentInfo> createSegment(String name) {
+        return createSegment(name, RetentionPolicy.KEEP_ALL);
+    }
+
+    /**
+     * Creates an empty segment, or fails with {@link ErrorReason#SEGMENT_EXISTS}.
+     *
+     * @param name 1 to 255 bytes of UTF-8 without control characters
+     */
+    public CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention) {
+        // The variant bits make this half of a random UUID non-zero, as the protocol requires.
+        long creationToken = UUID.randomUUID().getLeastSignificantBits();
+        CreateSegmentRequest request = CreateSegmentRequest.newBuilder()
+                .setName(name)
+                .setRetention(retention.toMessage())
+                .setCreationToken(creationToken)
+                .build();
+        return mutateSegment(() -> routes.getRouteOfName(name), SegmentServiceGrpc.getCreateSegmentMethod(), request);
+    }
+
+    /** Returns the current state of the segment called {@code name}. */
+    public CompletableFuture<SegmentInfo> getSegmentInfo(String name) {
+        return requestSegment(
+                () -> routes.getRouteOfName(name),
+                GET_INFO,
+                GetSegmentInfoRequest.newBuilder().setName(name).build());
+    }
+
+    /** Returns the current state of a segment. */
+    public CompletableFuture<SegmentInfo> getSegmentInfo(long segmentId) {
+        return requestSegment(
+                locateSegment(segmentId),
+                GET_INFO,
+                GetSegmentInfoRequest.newBuilder().setSegmentId(segmentId).build());
+    }
+
+    /**
+     * Lists the segments whose names start with {@code namePrefix}, in the order of their UTF-8 bytes. This method and
+     * the stream block for pages and throw {@link EpochstoreException}. The listing is not a snapshot, but it includes
+     * every segment that exists throughout it.
+     */
+    public Stream<SegmentInfo> listSegments(String namePrefix) {
+        return new SegmentListing(transport, routes, namePrefix, requestTimeout).streamSegments();
+    }
+
+    /** Makes a segment refuse all later appends, and returns its final length. Idempotent. */
+    public CompletableFuture<SegmentInfo> sealSegment(long segmentId) {
+        SealSegmentRequest request =
+                SealSegmentRequest.newBuilder().setSegmentId(segmentId).build();
+        return mutateSegment(locateSegment(segmentId), SegmentServiceGrpc.getSealSegmentMethod(), request);
+    }
+
+    /** Discards the bytes below {@code offset}. An offset at or below the start offset changes nothing. */
+    public CompletableFuture<SegmentInfo> truncateSegment(long segmentId, long offset) {
+        TruncateSegmentRequest request = TruncateSegmentRequest.newBuilder()
+                .setSegmentId(segmentId)
+                .setOffset(offset)
+                .build();
+        return mutateSegment(locateSegment(segmentId), SegmentServiceGrpc.getTruncateSegmentMethod(), request);
+    }
+
+    /** Replaces the retention policy of a segment. */
+    public CompletableFuture<SegmentInfo> setRetention(long segmentId, RetentionPolicy retention) {
+        SetRetentionRequest request = SetRetentionRequest.newBuilder()
+                .setSegmentId(segmentId)
+                .setRetention(retention.toMessage())
+                .build();
+        return mutateSegment(locateSegment(segmentId), SegmentServiceGrpc.getSetRetentionMethod(), request);
+    }
+
+    /** Deletes a segment and frees its name. Succeeds also if the segment is already deleted. */
+    public CompletableFuture<Void> deleteSegment(long segmentId) {
+        DeleteSegmentRequest request =
+                DeleteSegmentRequest.newBuilder().setSegmentId(segmentId).build();
+        return sendRequest(locateSegment(segmentId), DELETE, request).thenAccept(response -> {});
+    }
+
+    /**
+     * Returns an offset from which a read includes every retained byte committed at or after {@code time}, on the
+     * object store's clock. The read may also include earlier bytes, and may start within an append.
+     */
+    public CompletableFuture<Long> findOffset(long segmentId, Instant time) {
+        FindOffsetRequest request = FindOffsetRequest.newBuilder()
+                .setSegmentId(segmentId)
+                .setTimeMillis(time.toEpochMilli())
+                .build();
+        return sendRequest(locateSegment(segmentId), FIND_OFFSET, request).thenApply(FindOffsetResponse::getOffset);
+    }
+
+    /** Opens a writer with a new random id. */
+    public CompletableFuture<SegmentWriter> openWriter(long segmentId) {
+        return openWriter(segmentId, UUID.randomUUID());
+    }
+
+    /**
+     * Opens a writer that continues after the last applied append of {@code writerId}, whose sequence is
+     * {@link SegmentWriter#getLastSequenceAtOpen}. Any earlier writer with this id, in any process, is fenced.
+     */
+    public CompletableFuture<SegmentWriter> openWriter(long segmentId, UUID writerId) {
+        return loop.toCallbackFuture(writerOpener.openWriter(segmentId, writerId))
+                .thenApply(opened ->
+                        new SegmentWriter(appendPipeline, segmentId, writerId, opened, opened.getLastSequence() + 1));
+    }
+
+    /**
+     * Opens a writer whose first append has the sequence {@code firstSequence}, to resend appends whose outcome is
+     * unknown. An append whose sequence is already applied succeeds with its original offset and is not compared with
+     * the original, so the caller must resend the same payloads in the same order. Any earlier writer with this id is
+     * fenced. Fails with {@link ErrorReason#SEQUENCE_GAP} if a sequence below {@code firstSequence} is not applied.
+     */
+    public CompletableFuture<SegmentWriter> resumeWriter(long segmentId, UUID writerId, long firstSequence) {
+        if (firstSequence < 1) {
+            return CompletableFuture.failedFuture(new RequestRefusedException(
+                    ErrorReason.INVALID_ARGUMENT, "firstSequence %s is not positive".formatted(firstSequence)));
+        }
+        return loop.toCallbackFuture(writerOpener.openWriter(segmentId, writerId))
+                .thenApply(opened -> {
+                    if (firstSequence > opened.getLastSequence() + 1) {
+                        throw new RequestRefusedException(
+                                ErrorReason.SEQUENCE_GAP,
+                                "firstSequence %s leaves a gap after sequence %s of writer %s"
+                                        .formatted(firstSequence, opened.getLastSequence(), writerId));
+                    }
+                    return new SegmentWriter(appendPipeline, segmentId, writerId, opened, firstSequence);
+                });
+    }
+
+    /** Reads {@code maxLength} bytes from {@code offset} into memory, or fewer if the segment's length is reached. */
+    public CompletableFuture<ByteString> read(long segmentId, long offset, int maxLength) {
+        try {
+            RangeRead read = RangeRead.open(transport, routes, segmentId, offset, maxLength, requestTimeout);
+            return loop.toCallbackFuture(read.readRemaining(ByteString.EMPTY));
+        } catch (RequestRefusedException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    /**
+     * Streams {@code maxLength} bytes from {@code offset}, or fewer if the segment's length at the start of the read is
+     * reached. {@link Long#MAX_VALUE} reads to that length. The caller must close the stream.
+     *
+     * @throws RequestRefusedException if an argument is negative, or {@code segmentId} names no container
+     */
+    public SegmentInputStream openInputStream(long segmentId, long offset, long maxLength) {
+        return new SegmentInputStream(
+                RangeRead.open(transport, routes, segmentId, offset, maxLength, requestTimeout), offset);
+    }
+
+    /**
+     * Delivers the bytes of a segment from {@code offset} on, as they become durable. The subscription retries through
+     * an outage of any length. The listener runs on the callback thread, so it should return quickly.
+     *
+     * @throws RequestRefusedException if {@code segmentId} names no container
+     */
+    public Subscription subscribe(long segmentId, long offset, SubscriptionListener listener) {
+        return startSubscription(segmentId, offset, listener, loop::queueCallback);
+    }
+
+    /**
+     * Subscribes with a listener that may block. It runs on {@code executor}, one call at a time. The executor must
+     * not block or run a task on the submitting thread.
+     */
+    public Subscription subscribe(long segmentId, long offset, SubscriptionListener listener, Executor executor) {
+        return startSubscription(segmentId, offset, listener, MoreExecutors.newSequentialExecutor(executor));
+    }
+
+    /** Waits until every pending append has succeeded, failed or timed out, then does what {@link #abort} does. */
+    @Override
+    public void close() {
+        try {
+            appendPipeline.getBuffer().awaitEmpty();
+        } catch (InterruptedException interrupt) {
+            Thread.currentThread().interrupt();
+        }
+        abort();
+    }
+
+    /** Fails all pending and later requests and closes the connections, without waiting. Idempotent. */
+    public void abort() {
+        loop.execute(transport::close);
+    }
+
+    private Subscription startSubscription(
+            long segmentId, long offset, SubscriptionListener listener, Executor executor) {
+        var subscription = new TailSubscription(
+                subscriptionStreams, routes.getRouteOfSegment(segmentId), segmentId, offset, listener, executor);
+        loop.execute(subscription::start);
+        return subscription;
+    }
+
+    private Supplier<Destination> locateSegment(long segmentId) {
+        return () -> routes.getRouteOfSegment(segmentId);
+    }
+
+    private <Q> CompletableFuture<SegmentInfo> mutateSegment(
+            Supplier<Destination> destination, MethodDescriptor<Q, SegmentResponse> method, Q request) {
+        return requestSegment(destination, UnaryMethod.ofMutation(method, SegmentResponse::getError), request);
+    }
+
+    private <Q> CompletableFuture<SegmentInfo> requestSegment(
+            Supplier<Destination> destination, UnaryMethod<Q, SegmentResponse> method, Q request) {
+        return sendRequest(destination, method, request)
+                .thenApply(response -> SegmentInfo.fromMessage(response.getSegment()));
+    }
+
+    private <Q, R> CompletableFuture<R> sendRequest(
+            Supplier<Destination> destination, UnaryMethod<Q, R> method, Q request) {
+        return loop.toCallbackFuture(UnaryOperation.send(transport, destination, method, request, requestTimeout));
+    }
+}

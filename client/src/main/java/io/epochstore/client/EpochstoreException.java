@@ -1,0 +1,13 @@
+package io.epochstore.client;
+
+import org.jspecify.annotations.Nullable;
+
+/** A failed request. The subclass states whether the request may have taken effect. */
+public abstract sealed class EpochstoreException extends RuntimeException
+        permits RequestRefusedException, UnavailableException, OutcomeUnknownException {
+    private static final long serialVersionUID = 1;
+
+    EpochstoreException(String message, @Nullable Throwable cause) {
+        super(message, cause);
+    }
+}

@@ -1,0 +1,70 @@
+package io.epochstore.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.grpc.Status;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+
+/** Classification and conversion of failures. */
+final class Errors {
+    private Errors() {}
+
+    static boolean isRetryable(ErrorDetail error) {
+        return switch (error.getReason()) {
+            case NOT_OWNER, CONTAINER_UNAVAILABLE, OVERLOADED, OUTCOME_UNKNOWN -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns whether the attempt that failed with {@code error} may have taken effect. */
+    static boolean isAmbiguous(ErrorDetail error) {
+        return switch (error.getReason()) {
+            case OUTCOME_UNKNOWN, INTERNAL, UNRECOGNIZED, ERROR_REASON_UNSPECIFIED -> true;
+            default -> false;
+        };
+    }
+
+    /** Expresses the premature end of a call to {@code address} as the error that is handled in the same way. */
+    static ErrorDetail fromStatus(String address, Status status) {
+        Throwable cause = status.getCause();
+        boolean neverSent = cause instanceof ConnectException || cause instanceof UnknownHostException;
+        ErrorReason reason = switch (status.getCode()) {
+            case INVALID_ARGUMENT, UNIMPLEMENTED -> ErrorReason.INVALID_ARGUMENT;
+            case UNAUTHENTICATED, PERMISSION_DENIED -> ErrorReason.ACCESS_DENIED;
+            default -> neverSent ? ErrorReason.NOT_OWNER : ErrorReason.OUTCOME_UNKNOWN;
+        };
+        String detail = cause == null
+                ? status.getDescription()
+                : Throwables.getRootCause(cause).getMessage();
+        return createError(
+                reason,
+                "call to %s ended with %s%s"
+                        .formatted(address, status.getCode(), detail == null ? "" : " (" + detail + ")"));
+    }
+
+    static ErrorDetail createError(ErrorReason reason, String message) {
+        return ErrorDetail.newBuilder().setReason(reason).setMessage(message).build();
+    }
+
+    /** Waits for {@code future} and throws its failure unwrapped. An interrupt stays set and aborts the wait. */
+    @CanIgnoreReturnValue
+    static <T> T awaitResult(CompletableFuture<T> future) {
+        try {
+            return future.get();
+        } catch (InterruptedException interrupt) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("interrupted while waiting for a response");
+        } catch (ExecutionException failure) {
+            Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
+            throw new CompletionException(failure.getCause());
+        }
+    }
+}

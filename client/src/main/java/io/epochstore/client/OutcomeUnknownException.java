@@ -1,0 +1,13 @@
+package io.epochstore.client;
+
+/**
+ * The client stopped retrying a mutation that may have taken effect, or still may. The cause states why it stopped.
+ * To resolve an append, send it again through {@link EpochstoreClient#resumeWriter}.
+ */
+public final class OutcomeUnknownException extends EpochstoreException {
+    private static final long serialVersionUID = 1;
+
+    OutcomeUnknownException(EpochstoreException cause) {
+        super("outcome unknown: " + cause.getMessage(), cause);
+    }
+}

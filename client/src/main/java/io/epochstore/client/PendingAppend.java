@@ -1,0 +1,36 @@
+package io.epochstore.client;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+
+/** An append from its submission to its result. Confined to the event loop once it is submitted. */
+final class PendingAppend {
+    static final long ANY_OFFSET = -1;
+
+    final WriterSession writer;
+    final long sequence;
+    final long expectedOffset;
+    final int crc32c;
+    final CompletableFuture<AppendResult> result = new CompletableFuture<>();
+
+    /** Empty once the append is resolved, so that a queue that still holds it retains no payload. */
+    ByteString payload;
+
+    /** When the append entered its container's queue, on the clock of {@link System#nanoTime}. */
+    long enqueueNanos;
+
+    /** The number of attempts that were sent and not definitely refused. */
+    int ambiguousAttemptCount;
+
+    PendingAppend(WriterSession writer, long sequence, long expectedOffset, ByteString payload, int crc32c) {
+        this.writer = writer;
+        this.sequence = sequence;
+        this.expectedOffset = expectedOffset;
+        this.payload = payload;
+        this.crc32c = crc32c;
+    }
+
+    boolean isResolved() {
+        return payload.isEmpty();
+    }
+}

@@ -1,0 +1,165 @@
+package io.epochstore.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.ReadRequest;
+import io.epochstore.protocol.v1.ReadResponse;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A read of one byte range with bounded read-ahead. Each attempt resumes after the last byte received. */
+final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadResponse> {
+    private static final int MAX_BUFFERED_RESPONSES = 4;
+
+    private final long segmentId;
+    private final Duration timeout;
+    private final Queue<ByteString> buffered = new ArrayDeque<>();
+    private long nextOffset;
+    private long endOffset;
+    private @Nullable NodeCall<ReadRequest, ReadResponse> call;
+    private @Nullable CompletableFuture<ByteString> waiter;
+    private @Nullable EpochstoreException failure;
+
+    private RangeRead(
+            Transport transport,
+            Destination destination,
+            long segmentId,
+            long offset,
+            long maxLength,
+            Duration timeout) {
+        super(transport, destination);
+        this.segmentId = segmentId;
+        this.nextOffset = offset;
+        this.endOffset = offset + Math.min(maxLength, Long.MAX_VALUE - offset);
+        this.timeout = timeout;
+    }
+
+    /** Starts a read. Thread-safe. */
+    static RangeRead open(
+            Transport transport, RoutingTable routes, long segmentId, long offset, long maxLength, Duration timeout) {
+        if (offset < 0 || maxLength < 0) {
+            throw new RequestRefusedException(
+                    ErrorReason.INVALID_ARGUMENT,
+                    offset < 0
+                            ? "offset %s is negative".formatted(offset)
+                            : "maxLength %s is negative".formatted(maxLength));
+        }
+        var read = new RangeRead(transport, routes.getRouteOfSegment(segmentId), segmentId, offset, maxLength, timeout);
+        read.loop.execute(read::start);
+        return read;
+    }
+
+    /** Returns the next bytes, or none at the end. Callable from any thread, with one call outstanding at a time. */
+    CompletableFuture<ByteString> readNext() {
+        var next = new CompletableFuture<ByteString>();
+        loop.execute(() -> {
+            waiter = next;
+            if (buffered.isEmpty() && !isFinished()) {
+                startTimeout("read of segment %s at offset %s".formatted(segmentId, nextOffset), timeout);
+            }
+            serveWaiter();
+        });
+        return next;
+    }
+
+    /** Returns {@code prefix} followed by all remaining bytes. */
+    CompletableFuture<ByteString> readRemaining(ByteString prefix) {
+        return readNext()
+                .thenCompose(data -> data.isEmpty()
+                        ? CompletableFuture.completedFuture(prefix)
+                        : readRemaining(prefix.concat(data)));
+    }
+
+    /** Cancels the read. Thread-safe. */
+    void close() {
+        loop.execute(() -> fail(new UnavailableException("read of segment %s is closed".formatted(segmentId))));
+    }
+
+    @Override
+    void startAttempt(String address) {
+        call = transport.startCall(address, SegmentServiceGrpc.getReadMethod(), this);
+        if (buffered.size() < MAX_BUFFERED_RESPONSES) {
+            call.requestResponses(MAX_BUFFERED_RESPONSES - buffered.size());
+        }
+        call.sendLast(ReadRequest.newBuilder()
+                .setSegmentId(segmentId)
+                .setOffset(nextOffset)
+                .setMaxLength(endOffset - nextOffset)
+                .build());
+    }
+
+    @Override
+    void cancelAttempt() {
+        if (call != null) {
+            call.cancel();
+            call = null;
+        }
+    }
+
+    @Override
+    public void onResponse(ReadResponse response) {
+        NodeCall<ReadRequest, ReadResponse> current = requireNonNull(call);
+        if (response.hasError()) {
+            current.detach();
+            handleAttemptError(response.getError());
+            return;
+        }
+        ByteString data = response.getData();
+        if (response.getOffset() != nextOffset || data.size() > endOffset - nextOffset) {
+            fail(new RequestRefusedException(
+                    ErrorReason.INTERNAL,
+                    "read of segment %s expected offsets %s to %s, but received %s bytes at %s"
+                            .formatted(segmentId, nextOffset, endOffset, data.size(), response.getOffset())));
+            return;
+        }
+        endOffset = Math.min(endOffset, response.getEndOffset());
+        if (data.isEmpty()) {
+            current.requestResponses(1);
+        } else {
+            recordProgress();
+            buffered.add(data);
+            nextOffset += data.size();
+        }
+        if (nextOffset == endOffset) {
+            current.detach();
+            finish();
+        }
+        serveWaiter();
+    }
+
+    @Override
+    public void onClose(ErrorDetail error) {
+        handleAttemptError(error);
+    }
+
+    @Override
+    void onFailure(EpochstoreException cause) {
+        failure = cause;
+        serveWaiter();
+    }
+
+    private void serveWaiter() {
+        CompletableFuture<ByteString> next = waiter;
+        if (next == null || (buffered.isEmpty() && !isFinished())) {
+            return;
+        }
+        waiter = null;
+        if (!buffered.isEmpty()) {
+            if (call != null) {
+                call.requestResponses(1);
+            }
+            next.complete(buffered.remove());
+        } else if (failure != null) {
+            next.completeExceptionally(failure);
+        } else {
+            next.complete(ByteString.EMPTY);
+        }
+    }
+}

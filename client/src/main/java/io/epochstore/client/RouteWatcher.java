@@ -1,0 +1,173 @@
+package io.epochstore.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.RoutingServiceGrpc;
+import io.epochstore.protocol.v1.RoutingUpdate;
+import io.epochstore.protocol.v1.WatchRoutesRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the routing table current. It watches two different nodes at once, so that the failure of one delays no route,
+ * and it replaces a watch whose node is silent or disconnected from ZooKeeper. Confined to the event loop.
+ */
+final class RouteWatcher {
+    private static final int WATCH_COUNT = 2;
+    private static final Duration HEARTBEAT_TIMEOUT =
+            Duration.ofMillis(ProtocolLimits.ROUTING_HEARTBEAT_MILLIS * 5 / 2);
+
+    private final Transport transport;
+    private final EventLoop loop;
+    private final List<String> bootstrapAddresses;
+    private final List<Watch> watches =
+            Stream.generate(Watch::new).limit(WATCH_COUNT).toList();
+    private final Destination responsiveNode = new Destination();
+    private final CompletableFuture<RoutingTable> firstTable = new CompletableFuture<>();
+
+    /** The addresses to watch, least recently tried first. */
+    private final Set<String> candidates = new LinkedHashSet<>();
+
+    private EventLoop.Timer connectTimer = EventLoop.Timer.NONE;
+    private @Nullable RoutingTable table;
+    private @Nullable ErrorDetail lastError;
+
+    RouteWatcher(Transport transport, List<String> bootstrapAddresses) {
+        this.transport = transport;
+        this.loop = transport.getLoop();
+        this.bootstrapAddresses = bootstrapAddresses;
+        candidates.addAll(bootstrapAddresses);
+    }
+
+    /** Starts the watches and returns the table after the first update. Thread-safe. */
+    CompletableFuture<RoutingTable> start(Duration connectTimeout) {
+        loop.execute(() -> {
+            connectTimer = loop.schedule(
+                    connectTimeout,
+                    () -> firstTable.completeExceptionally(UnavailableException.forTimeout(
+                            "connection to " + String.join(",", bootstrapAddresses), connectTimeout, lastError)));
+            transport.addCloseListener(() -> watches.forEach(Watch::disconnect));
+            watches.forEach(Watch::connectIfIdle);
+        });
+        return firstTable;
+    }
+
+    /** Returns the destination for requests that any node can serve. */
+    Destination getResponsiveNode() {
+        return responsiveNode;
+    }
+
+    private void updateCandidates(List<String> nodeAddresses, RoutingTable routes) {
+        // The shuffle spreads the watches of many clients over the nodes.
+        List<String> shuffled = new ArrayList<>(nodeAddresses);
+        Collections.shuffle(shuffled);
+        Set<String> known = new LinkedHashSet<>(shuffled);
+        known.addAll(routes.getOwnerAddresses());
+        known.addAll(bootstrapAddresses);
+        List<String> previous = candidates.stream().filter(known::contains).toList();
+        List<String> added =
+                known.stream().filter(address -> !candidates.contains(address)).toList();
+        candidates.clear();
+        candidates.addAll(added);
+        candidates.addAll(previous);
+        transport.retainConnections(known);
+        watches.forEach(Watch::connectIfIdle);
+    }
+
+    private boolean isWatched(String address) {
+        return watches.stream().anyMatch(watch -> address.equals(watch.address));
+    }
+
+    private final class Watch implements NodeCall.Handler<RoutingUpdate> {
+        private final Backoff backoff = new Backoff();
+        private EventLoop.Timer reconnectTimer = EventLoop.Timer.NONE;
+        private @Nullable String address;
+        private @Nullable NodeCall<WatchRoutesRequest, RoutingUpdate> call;
+
+        /** Connects to the first candidate without a watch. If there is none, waits for the candidates to change. */
+        void connectIfIdle() {
+            Optional<String> candidate =
+                    candidates.stream().filter(node -> !isWatched(node)).findFirst();
+            if (call != null || candidate.isEmpty()) {
+                return;
+            }
+            address = candidate.get();
+            candidates.remove(address);
+            candidates.add(address);
+            call = transport.startCall(address, RoutingServiceGrpc.getWatchRoutesMethod(), this);
+            call.requestResponses(1);
+            call.sendLast(WatchRoutesRequest.getDefaultInstance());
+            scheduleReconnect(HEARTBEAT_TIMEOUT);
+        }
+
+        void disconnect() {
+            reconnectTimer.cancel();
+            if (call != null) {
+                call.cancel();
+            }
+            if (Objects.equals(address, responsiveNode.getAddress())) {
+                responsiveNode.setAddress(null);
+            }
+            call = null;
+            address = null;
+        }
+
+        @Override
+        public void onResponse(RoutingUpdate update) {
+            if (table == null) {
+                table = new RoutingTable(update.getClusterId(), update.getContainerCount());
+                transport.setClusterId(update.getClusterId());
+                connectTimer.cancel();
+            }
+            RoutingTable routes = table;
+            if (!update.getClusterId().isEmpty() && !update.getClusterId().equals(routes.getClusterId())) {
+                // No further update is requested, so the heartbeat timeout replaces this watch.
+                return;
+            }
+            requireNonNull(call).requestResponses(1);
+            if (!update.getStale()) {
+                backoff.recordSuccess();
+                scheduleReconnect(HEARTBEAT_TIMEOUT);
+            }
+            if (responsiveNode.getAddress() == null) {
+                responsiveNode.publishAddress(requireNonNull(address));
+            }
+            update.getRoutesList()
+                    .forEach(route -> routes.getRoute(route.getContainerId()).offerRoute(route));
+            if (update.getNodeAddressesCount() > 0) {
+                updateCandidates(update.getNodeAddressesList(), routes);
+            }
+            firstTable.complete(routes);
+        }
+
+        @Override
+        public void onClose(ErrorDetail error) {
+            lastError = error;
+            if (error.getReason() == ErrorReason.ACCESS_DENIED) {
+                firstTable.completeExceptionally(new RequestRefusedException(error));
+            }
+            disconnect();
+            scheduleReconnect(backoff.recordFailure());
+        }
+
+        private void scheduleReconnect(Duration delay) {
+            reconnectTimer.cancel();
+            reconnectTimer = loop.schedule(delay, () -> {
+                disconnect();
+                connectIfIdle();
+            });
+        }
+    }
+}

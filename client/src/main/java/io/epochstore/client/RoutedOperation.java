@@ -1,0 +1,115 @@
+package io.epochstore.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.protocol.v1.ErrorDetail;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation that follows its destination: it has at most one attempt in progress, repeats it with backoff after a
+ * retryable error, and restarts it at once when the destination changes. Confined to the event loop.
+ */
+abstract class RoutedOperation {
+    final Transport transport;
+    final EventLoop loop;
+
+    private final Destination destination;
+    private final Backoff backoff = new Backoff();
+    private final Runnable destinationListener = this::followDestination;
+    private final Runnable closeListener = this::failAsClosed;
+    private EventLoop.Timer retryTimer = EventLoop.Timer.NONE;
+    private EventLoop.Timer timeoutTimer = EventLoop.Timer.NONE;
+    private @Nullable String attemptAddress;
+    private @Nullable ErrorDetail lastError;
+    private boolean finished;
+
+    RoutedOperation(Transport transport, Destination destination) {
+        this.transport = transport;
+        this.loop = transport.getLoop();
+        this.destination = destination;
+    }
+
+    abstract void startAttempt(String address);
+
+    /** Cancels the attempt, which must report nothing afterwards. Does nothing if it has already ended. */
+    abstract void cancelAttempt();
+
+    /** Reports the failure that finished the operation. */
+    abstract void onFailure(EpochstoreException failure);
+
+    final void start() {
+        if (transport.isClosed()) {
+            failAsClosed();
+            return;
+        }
+        transport.addCloseListener(closeListener);
+        destination.addListener(destinationListener);
+        followDestination();
+    }
+
+    /** Fails the operation unless it finishes or records progress within {@code timeout}. */
+    final void startTimeout(String operationName, Duration timeout) {
+        timeoutTimer.cancel();
+        timeoutTimer =
+                loop.schedule(timeout, () -> fail(UnavailableException.forTimeout(operationName, timeout, lastError)));
+    }
+
+    final void recordProgress() {
+        timeoutTimer.cancel();
+        backoff.recordSuccess();
+        lastError = null;
+    }
+
+    /** Ends the current attempt, and then retries or fails the operation. */
+    final void handleAttemptError(ErrorDetail error) {
+        if (!Errors.isRetryable(error)) {
+            fail(new RequestRefusedException(error));
+            return;
+        }
+        String failedAddress = requireNonNull(attemptAddress);
+        stopAttempt();
+        lastError = error;
+        retryTimer = loop.schedule(backoff.recordFailure(), this::followDestination);
+        destination.reportFailure(failedAddress, error);
+    }
+
+    final void fail(EpochstoreException failure) {
+        if (!finished) {
+            finish();
+            onFailure(failure);
+        }
+    }
+
+    /** Ends the operation without reporting anything. Idempotent. */
+    final void finish() {
+        finished = true;
+        stopAttempt();
+        timeoutTimer.cancel();
+        destination.removeListener(destinationListener);
+        transport.removeCloseListener(closeListener);
+    }
+
+    final boolean isFinished() {
+        return finished;
+    }
+
+    private void followDestination() {
+        String address = destination.getAddress();
+        if (!finished && address != null && !address.equals(attemptAddress)) {
+            stopAttempt();
+            attemptAddress = address;
+            startAttempt(address);
+        }
+    }
+
+    private void stopAttempt() {
+        retryTimer.cancel();
+        cancelAttempt();
+        attemptAddress = null;
+    }
+
+    private void failAsClosed() {
+        fail(UnavailableException.forClosedClient());
+    }
+}

@@ -1,0 +1,64 @@
+package io.epochstore.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.SegmentNames;
+import io.epochstore.protocol.v1.ErrorReason;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The routes of all containers. The look-ups are thread-safe; the routes are confined to the event loop. */
+final class RoutingTable {
+    private final String clusterId;
+    private final List<ContainerRoute> routes;
+
+    RoutingTable(String clusterId, int containerCount) {
+        this.clusterId = clusterId;
+        this.routes = Stream.generate(ContainerRoute::new).limit(containerCount).toList();
+    }
+
+    String getClusterId() {
+        return clusterId;
+    }
+
+    int getContainerCount() {
+        return routes.size();
+    }
+
+    ContainerRoute getRoute(int containerId) {
+        if (containerId < 0 || containerId >= routes.size()) {
+            throw new RequestRefusedException(
+                    ErrorReason.INVALID_ARGUMENT,
+                    "container %s is outside the range 0 to %s".formatted(containerId, routes.size() - 1));
+        }
+        return routes.get(containerId);
+    }
+
+    ContainerRoute getRouteOfSegment(long segmentId) {
+        int containerId = Routing.getContainerOfSegment(segmentId);
+        if (containerId >= routes.size()) {
+            throw new RequestRefusedException(
+                    ErrorReason.SEGMENT_NOT_FOUND, "segment id %s was not issued by this cluster".formatted(segmentId));
+        }
+        return routes.get(containerId);
+    }
+
+    ContainerRoute getRouteOfName(String name) {
+        try {
+            SegmentNames.validateName(name);
+        } catch (IllegalArgumentException invalid) {
+            throw new RequestRefusedException(ErrorReason.INVALID_ARGUMENT, requireNonNull(invalid.getMessage()));
+        }
+        return routes.get(Routing.getContainerOfName(name, routes.size()));
+    }
+
+    /** Returns the address of every container that has one. Loop only. */
+    List<String> getOwnerAddresses() {
+        return routes.stream()
+                .map(Destination::getAddress)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}

@@ -1,0 +1,82 @@
+package io.epochstore.client;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.ListSegmentsRequest;
+import io.epochstore.protocol.v1.ListSegmentsResponse;
+import io.epochstore.protocol.v1.SegmentDescription;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the paged listings of all containers into one stream in name order. It holds one page per container. */
+final class SegmentListing {
+    private static final UnaryMethod<ListSegmentsRequest, ListSegmentsResponse> LIST =
+            UnaryMethod.ofQuery(SegmentServiceGrpc.getListSegmentsMethod(), ListSegmentsResponse::getError);
+    private static final Comparator<SegmentDescription> NAME_ORDER =
+            Comparator.comparing(SegmentDescription::getNameBytes, ByteString.unsignedLexicographicalComparator());
+    private static final int MAX_BUFFERED_SEGMENTS = 65_536;
+
+    private final Transport transport;
+    private final RoutingTable routes;
+    private final String namePrefix;
+    private final Duration timeout;
+
+    SegmentListing(Transport transport, RoutingTable routes, String namePrefix, Duration timeout) {
+        this.transport = transport;
+        this.routes = routes;
+        this.namePrefix = namePrefix;
+        this.timeout = timeout;
+    }
+
+    Stream<SegmentInfo> streamSegments() {
+        List<ContainerIterator> containers = IntStream.range(0, routes.getContainerCount())
+                .mapToObj(ContainerIterator::new)
+                .toList();
+        return Streams.stream(Iterators.mergeSorted(containers, NAME_ORDER)).map(SegmentInfo::fromMessage);
+    }
+
+    private CompletableFuture<ListSegmentsResponse> requestPage(int containerId, String startAfterName) {
+        ListSegmentsRequest request = ListSegmentsRequest.newBuilder()
+                .setContainerId(containerId)
+                .setNamePrefix(namePrefix)
+                .setStartAfterName(startAfterName)
+                .setPageSize(
+                        Math.min(MAX_BUFFERED_SEGMENTS / routes.getContainerCount(), ProtocolLimits.MAX_LIST_PAGE_SIZE))
+                .build();
+        return UnaryOperation.send(transport, () -> routes.getRoute(containerId), LIST, request, timeout);
+    }
+
+    private final class ContainerIterator extends AbstractIterator<SegmentDescription> {
+        private final int containerId;
+        private CompletableFuture<ListSegmentsResponse> page;
+        private int index;
+
+        ContainerIterator(int containerId) {
+            this.containerId = containerId;
+            this.page = requestPage(containerId, "");
+        }
+
+        @Override
+        protected @Nullable SegmentDescription computeNext() {
+            ListSegmentsResponse response = Errors.awaitResult(page);
+            if (index == response.getSegmentsCount()) {
+                return endOfData();
+            }
+            SegmentDescription segment = response.getSegments(index++);
+            if (index == response.getSegmentsCount() && response.getHasMore()) {
+                page = requestPage(containerId, segment.getName());
+                index = 0;
+            }
+            return segment;
+        }
+    }
+}

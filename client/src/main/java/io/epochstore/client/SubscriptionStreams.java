@@ -1,0 +1,117 @@
+package io.epochstore.client;
+
+import com.google.protobuf.ByteString;
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.protocol.v1.SubscribeRequest;
+import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.protocol.v1.SubscriptionEvent;
+import io.epochstore.protocol.v1.SubscriptionLimit;
+import io.epochstore.protocol.v1.SubscriptionStart;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Multiplexes all subscriptions over one stream per node. Confined to the event loop. */
+final class SubscriptionStreams {
+    private final Transport transport;
+    private final int windowBytes;
+    private final Map<String, NodeStream> streams = new HashMap<>();
+
+    SubscriptionStreams(Transport transport, int windowBytes) {
+        this.transport = transport;
+        this.windowBytes = windowBytes;
+    }
+
+    Transport getTransport() {
+        return transport;
+    }
+
+    int getWindowBytes() {
+        return windowBytes;
+    }
+
+    NodeStream getStream(String address) {
+        return streams.computeIfAbsent(address, NodeStream::new);
+    }
+
+    /** The stream to one node. It ends with its last subscription. */
+    final class NodeStream implements NodeCall.Handler<SubscribeResponse> {
+        private final String address;
+        private final NodeCall<SubscribeRequest, SubscribeResponse> call;
+        private final Map<Long, TailSubscription> subscriptions = new HashMap<>();
+        private final SubscribeRequest.Builder batch = SubscribeRequest.newBuilder();
+        private int batchItemCount;
+        private long lastSubscriptionId;
+
+        private NodeStream(String address) {
+            this.address = address;
+            call = transport.startCall(address, SegmentServiceGrpc.getSubscribeMethod(), this);
+            call.requestAllResponses();
+        }
+
+        /** Starts a subscription and returns its id. */
+        long subscribe(TailSubscription subscription, SubscriptionStart.Builder start) {
+            long subscriptionId = ++lastSubscriptionId;
+            subscriptions.put(subscriptionId, subscription);
+            batch.addStarts(start.setSubscriptionId(subscriptionId));
+            onItemAdded();
+            return subscriptionId;
+        }
+
+        void raiseLimit(long subscriptionId, long limitOffset) {
+            batch.addLimits(SubscriptionLimit.newBuilder()
+                    .setSubscriptionId(subscriptionId)
+                    .setLimitOffset(limitOffset));
+            onItemAdded();
+        }
+
+        void unsubscribe(long subscriptionId) {
+            subscriptions.remove(subscriptionId);
+            if (subscriptions.isEmpty()) {
+                streams.remove(address, this);
+                call.cancel();
+            } else {
+                batch.addCancelledSubscriptionIds(subscriptionId);
+                onItemAdded();
+            }
+        }
+
+        @Override
+        public void onResponse(SubscribeResponse response) {
+            int payloadIndex = 0;
+            for (SubscriptionEvent event : response.getEventsList()) {
+                ByteString data = response.getPayload().substring(payloadIndex, payloadIndex + event.getLength());
+                payloadIndex += event.getLength();
+                TailSubscription subscription = subscriptions.get(event.getSubscriptionId());
+                if (subscription != null) {
+                    subscription.onEvent(event, data);
+                }
+            }
+        }
+
+        @Override
+        public void onClose(ErrorDetail error) {
+            streams.remove(address, this);
+            List.copyOf(subscriptions.values()).forEach(subscription -> subscription.handleAttemptError(error));
+        }
+
+        private void onItemAdded() {
+            batchItemCount++;
+            if (batchItemCount == 1) {
+                transport.getLoop().execute(this::sendBatch);
+            } else if (batchItemCount == ProtocolLimits.MAX_BATCH_ITEMS) {
+                sendBatch();
+            }
+        }
+
+        private void sendBatch() {
+            if (batchItemCount > 0 && !subscriptions.isEmpty()) {
+                call.send(batch.build());
+            }
+            batch.clear();
+            batchItemCount = 0;
+        }
+    }
+}

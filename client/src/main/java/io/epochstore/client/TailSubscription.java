@@ -1,0 +1,144 @@
+package io.epochstore.client;
+
+import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.SubscriptionEvent;
+import io.epochstore.protocol.v1.SubscriptionStart;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One subscription. Each attempt resumes after the last byte received; there is no timeout. */
+final class TailSubscription extends RoutedOperation implements Subscription {
+    private final SubscriptionStreams streams;
+    private final long segmentId;
+    private final SubscriptionListener listener;
+    private final Executor listenerExecutor;
+    private final CompletableFuture<Long> completion = new CompletableFuture<>();
+    private long receivedOffset;
+    private long subscriptionId;
+    private SubscriptionStreams.@Nullable NodeStream stream;
+    private volatile boolean closed;
+
+    // Written only by tasks of listenerExecutor.
+    private volatile long deliveredOffset;
+    private volatile long windowStartOffset;
+
+    /** Creates a subscription whose {@code listenerExecutor} runs tasks sequentially and is called only on the loop. */
+    TailSubscription(
+            SubscriptionStreams streams,
+            Destination destination,
+            long segmentId,
+            long offset,
+            SubscriptionListener listener,
+            Executor listenerExecutor) {
+        super(streams.getTransport(), destination);
+        this.streams = streams;
+        this.segmentId = segmentId;
+        this.listener = listener;
+        this.listenerExecutor = listenerExecutor;
+        this.receivedOffset = offset;
+        this.deliveredOffset = offset;
+        this.windowStartOffset = offset;
+    }
+
+    @Override
+    public CompletableFuture<Long> getCompletion() {
+        return completion;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        loop.execute(this::complete);
+    }
+
+    @Override
+    void startAttempt(String address) {
+        stream = streams.getStream(address);
+        subscriptionId = stream.subscribe(
+                this,
+                SubscriptionStart.newBuilder()
+                        .setSegmentId(segmentId)
+                        .setOffset(receivedOffset)
+                        .setLimitOffset(getLimitOffset()));
+    }
+
+    @Override
+    void cancelAttempt() {
+        if (stream != null) {
+            stream.unsubscribe(subscriptionId);
+            stream = null;
+        }
+    }
+
+    @Override
+    void onFailure(EpochstoreException failure) {
+        dispatchTask(() -> completion.completeExceptionally(failure));
+    }
+
+    void onEvent(SubscriptionEvent event, ByteString data) {
+        if (event.hasError()) {
+            handleAttemptError(event.getError());
+            return;
+        }
+        if (!data.isEmpty()) {
+            if (event.getOffset() != receivedOffset) {
+                fail(new RequestRefusedException(
+                        ErrorReason.INTERNAL,
+                        "subscription to segment %s expected offset %s, but received %s"
+                                .formatted(segmentId, receivedOffset, event.getOffset())));
+                return;
+            }
+            recordProgress();
+            receivedOffset += data.size();
+            dispatchTask(() -> deliverData(event.getOffset(), data));
+        }
+        if (event.getEndOfSegment()) {
+            complete();
+        }
+    }
+
+    private void complete() {
+        finish();
+        dispatchTask(() -> completion.complete(deliveredOffset));
+    }
+
+    private void dispatchTask(Runnable task) {
+        try {
+            listenerExecutor.execute(task);
+        } catch (RuntimeException rejection) {
+            finish();
+            loop.queueCallback(() -> completion.completeExceptionally(rejection));
+        }
+    }
+
+    private void deliverData(long offset, ByteString data) {
+        if (closed) {
+            return;
+        }
+        try {
+            listener.onData(offset, data);
+        } catch (RuntimeException | Error failure) {
+            completion.completeExceptionally(failure);
+            close();
+            return;
+        }
+        deliveredOffset = offset + data.size();
+        if (deliveredOffset - windowStartOffset >= streams.getWindowBytes() / 2) {
+            windowStartOffset = deliveredOffset;
+            loop.execute(this::raiseLimit);
+        }
+    }
+
+    private void raiseLimit() {
+        if (stream != null) {
+            stream.raiseLimit(subscriptionId, getLimitOffset());
+        }
+    }
+
+    private long getLimitOffset() {
+        return LongMath.saturatedAdd(windowStartOffset, streams.getWindowBytes());
+    }
+}

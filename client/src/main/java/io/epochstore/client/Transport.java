@@ -1,0 +1,114 @@
+package io.epochstore.client;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.net.HostAndPort;
+import io.epochstore.protocol.ClusterIdInterceptor;
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.netty.NettyChannelBuilder;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to the nodes. Range reads have their own connection to each node, so that their data never queues
+ * ahead of acknowledgements. Confined to the event loop.
+ */
+final class Transport {
+    private static final int RECEIVE_WINDOW_BYTES = 8 << 20;
+    private static final int SEND_BUFFER_BYTES = 4 << 20;
+    private static final long KEEPALIVE_SECONDS = 15;
+    private static final CallOptions CALL_OPTIONS = CallOptions.DEFAULT.withOnReadyThreshold(SEND_BUFFER_BYTES);
+
+    private final EventLoop loop;
+    private final ChannelCredentials credentials;
+    private final Map<ChannelKey, ManagedChannel> channels = new HashMap<>();
+    private final Set<Runnable> closeListeners = new LinkedHashSet<>();
+    private @Nullable String clusterId;
+    private boolean closed;
+
+    Transport(EventLoop loop, ChannelCredentials credentials) {
+        this.loop = loop;
+        this.credentials = credentials;
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    /** Makes the nodes of any other cluster refuse all later calls. */
+    void setClusterId(String clusterId) {
+        this.clusterId = clusterId;
+    }
+
+    <Q, R> NodeCall<Q, R> startCall(String address, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler) {
+        checkState(!closed, "call %s started after close", method.getFullMethodName());
+        var key = new ChannelKey(address, method.equals(SegmentServiceGrpc.getReadMethod()));
+        ManagedChannel channel = channels.computeIfAbsent(key, this::createChannel);
+        if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+            // Callers have their own backoff. That of gRPC would ignore a restarted node for up to two minutes.
+            channel.resetConnectBackoff();
+        }
+        Metadata headers = new Metadata();
+        if (clusterId != null) {
+            headers.put(ClusterIdInterceptor.CLUSTER_ID_HEADER, clusterId);
+        }
+        return new NodeCall<>(loop, address, channel.newCall(method, CALL_OPTIONS), headers, handler);
+    }
+
+    /** Closes the connections to all addresses except {@code addresses}, once their calls have ended. */
+    void retainConnections(Set<String> addresses) {
+        for (ChannelKey key : List.copyOf(channels.keySet())) {
+            if (!addresses.contains(key.address())) {
+                requireNonNull(channels.remove(key)).shutdown();
+            }
+        }
+    }
+
+    void addCloseListener(Runnable listener) {
+        closeListeners.add(listener);
+    }
+
+    void removeCloseListener(Runnable listener) {
+        closeListeners.remove(listener);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void close() {
+        closed = true;
+        List.copyOf(closeListeners).forEach(Runnable::run);
+        closeListeners.clear();
+        channels.values().forEach(ManagedChannel::shutdownNow);
+        channels.clear();
+    }
+
+    private ManagedChannel createChannel(ChannelKey key) {
+        HostAndPort address = HostAndPort.fromString(key.address());
+        return NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
+                .directExecutor()
+                .disableRetry()
+                .disableServiceConfigLookUp()
+                .flowControlWindow(RECEIVE_WINDOW_BYTES)
+                .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
+                .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .build();
+    }
+
+    private record ChannelKey(String address, boolean forRangeReads) {}
+}

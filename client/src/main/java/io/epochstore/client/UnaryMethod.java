@@ -1,0 +1,22 @@
+package io.epochstore.client;
+
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.grpc.MethodDescriptor;
+import java.util.function.Function;
+
+/**
+ * A unary gRPC method that is safe to repeat.
+ *
+ * @param errorGetter returns the error of a response, which is the default instance after a success
+ * @param mutating whether an attempt without a response leaves the outcome unknown
+ */
+record UnaryMethod<Q, R>(MethodDescriptor<Q, R> descriptor, Function<R, ErrorDetail> errorGetter, boolean mutating) {
+    static <Q, R> UnaryMethod<Q, R> ofQuery(MethodDescriptor<Q, R> descriptor, Function<R, ErrorDetail> errorGetter) {
+        return new UnaryMethod<>(descriptor, errorGetter, false);
+    }
+
+    static <Q, R> UnaryMethod<Q, R> ofMutation(
+            MethodDescriptor<Q, R> descriptor, Function<R, ErrorDetail> errorGetter) {
+        return new UnaryMethod<>(descriptor, errorGetter, true);
+    }
+}

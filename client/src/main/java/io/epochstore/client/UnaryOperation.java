@@ -1,0 +1,92 @@
+package io.epochstore.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.protocol.v1.ErrorDetail;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One unary request with its retries. */
+final class UnaryOperation<Q, R> extends RoutedOperation implements NodeCall.Handler<R> {
+    private final UnaryMethod<Q, R> method;
+    private final Q request;
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private @Nullable NodeCall<Q, R> call;
+    private boolean possiblyApplied;
+
+    private UnaryOperation(Transport transport, Destination destination, UnaryMethod<Q, R> method, Q request) {
+        super(transport, destination);
+        this.method = method;
+        this.request = request;
+    }
+
+    /**
+     * Sends {@code request} and returns its successful response. Thread-safe. The future completes on the event loop,
+     * and also carries a refusal that {@code destination} throws.
+     */
+    static <Q, R> CompletableFuture<R> send(
+            Transport transport,
+            Supplier<Destination> destination,
+            UnaryMethod<Q, R> method,
+            Q request,
+            Duration timeout) {
+        try {
+            var operation = new UnaryOperation<>(transport, destination.get(), method, request);
+            transport.getLoop().execute(() -> {
+                operation.startTimeout(requireNonNull(method.descriptor().getBareMethodName()), timeout);
+                operation.start();
+            });
+            return operation.result;
+        } catch (RequestRefusedException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    @Override
+    void startAttempt(String address) {
+        call = transport.startCall(address, method.descriptor(), this);
+        call.requestResponses(1);
+        call.sendLast(request);
+    }
+
+    @Override
+    void cancelAttempt() {
+        if (call != null) {
+            call.cancel();
+            call = null;
+            possiblyApplied = true;
+        }
+    }
+
+    @Override
+    public void onResponse(R response) {
+        requireNonNull(call).detach();
+        ErrorDetail error = method.errorGetter().apply(response);
+        if (error.equals(ErrorDetail.getDefaultInstance())) {
+            finish();
+            result.complete(response);
+        } else {
+            onClose(error);
+        }
+    }
+
+    @Override
+    public void onClose(ErrorDetail error) {
+        call = null;
+        if (Errors.isAmbiguous(error)) {
+            possiblyApplied = true;
+        } else if (!Errors.isRetryable(error)) {
+            // The method is idempotent, so the owner would not refuse it while the effect of an earlier attempt exists.
+            possiblyApplied = false;
+        }
+        handleAttemptError(error);
+    }
+
+    @Override
+    void onFailure(EpochstoreException failure) {
+        result.completeExceptionally(
+                method.mutating() && possiblyApplied ? new OutcomeUnknownException(failure) : failure);
+    }
+}

@@ -1,0 +1,24 @@
+package io.epochstore.client;
+
+import io.epochstore.protocol.v1.ErrorDetail;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The request timed out, or was aborted locally, before it had any effect. It is safe to repeat. */
+public final class UnavailableException extends EpochstoreException {
+    private static final long serialVersionUID = 1;
+
+    UnavailableException(String message) {
+        super(message, null);
+    }
+
+    static UnavailableException forClosedClient() {
+        return new UnavailableException("client is closed");
+    }
+
+    static UnavailableException forTimeout(String operation, Duration timeout, @Nullable ErrorDetail lastError) {
+        String detail = lastError == null ? "no response" : lastError.getMessage();
+        return new UnavailableException(
+                "%s timed out after %s ms: %s".formatted(operation, timeout.toMillis(), detail));
+    }
+}
