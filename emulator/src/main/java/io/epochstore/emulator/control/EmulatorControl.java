@@ -6,7 +6,7 @@ public interface EmulatorControl {
     /** Applies {@code profile} to the requests that arrive from now on. */
     void setProfile(LatencyProfile profile);
 
-    /** Installs {@code rule} and returns its id. Rules are evaluated in order of installation. */
+    /** Installs {@code rule} and returns its id. The effects of rules that select the same request combine. */
     long addFault(FaultRule rule);
 
     /** Returns how many requests the installed rule {@code faultId} has affected. */

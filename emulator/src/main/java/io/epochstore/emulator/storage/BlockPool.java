@@ -1,0 +1,53 @@
+package io.epochstore.emulator.storage;
+
+import com.google.common.primitives.Ints;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * Native memory in equal blocks, identified by index. Released blocks are reused before the pool grows and are never
+ * returned to the operating system, because touching new pages costs more than receiving the bytes. Thread-safe.
+ */
+final class BlockPool {
+    static final int BLOCK_BYTES = 16 << 10;
+    private static final int BLOCKS_PER_SLAB = 4096;
+
+    private final int capacityBlocks;
+    private final List<ByteBuffer> slabs = new CopyOnWriteArrayList<>();
+    private int[] freeBlocks = new int[0];
+    private int freeBlockCount;
+    private int nextUnusedBlock;
+
+    BlockPool(long capacityBytes) {
+        capacityBlocks = Ints.saturatedCast(capacityBytes / BLOCK_BYTES);
+    }
+
+    /** Fills {@code blocks[fromIndex, toIndex)} with allocated blocks, or allocates none and throws. */
+    synchronized void allocateBlocks(int[] blocks, int fromIndex, int toIndex) throws StorageFullException {
+        int newBlockCount = Math.max(0, toIndex - fromIndex - freeBlockCount);
+        if (newBlockCount > capacityBlocks - nextUnusedBlock) {
+            throw new StorageFullException(
+                    "the memory limit of " + (long) capacityBlocks * BLOCK_BYTES + " bytes is reached");
+        }
+        while (slabs.size() < Math.ceilDiv(nextUnusedBlock + newBlockCount, BLOCKS_PER_SLAB)) {
+            slabs.add(NativeMemory.allocateBuffer((long) BLOCKS_PER_SLAB * BLOCK_BYTES));
+        }
+        for (int index = fromIndex; index < toIndex; index++) {
+            blocks[index] = freeBlockCount > 0 ? freeBlocks[--freeBlockCount] : nextUnusedBlock++;
+        }
+    }
+
+    /** Releases {@code blocks[0, blockCount)}, last first, so that they are allocated again in the same order. */
+    synchronized void releaseBlocks(int[] blocks, int blockCount) {
+        freeBlocks = Ints.ensureCapacity(freeBlocks, freeBlockCount + blockCount, freeBlockCount);
+        for (int index = blockCount - 1; index >= 0; index--) {
+            freeBlocks[freeBlockCount++] = blocks[index];
+        }
+    }
+
+    /** Returns a view of part of a block that the caller has allocated. */
+    ByteBuffer sliceBlock(int block, int offset, int length) {
+        return slabs.get(block / BLOCKS_PER_SLAB).slice((block % BLOCKS_PER_SLAB) * BLOCK_BYTES + offset, length);
+    }
+}
