@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Requests that arrive before it serves are queued; those after a handoff has begun or after termination fail with
  * {@link ErrorCode#NOT_OWNER}. Near the journal limit it moves to the next epoch by itself, which callers see only as
- * a delay and in {@link #getStatus()}.
+ * a delay, in {@link #getStatus()}, and as {@code NOT_OWNER} for reads and tails in progress.
  */
 public interface Container extends SegmentStore {
     /** Caches what {@link #open} will read, while the old owner still serves. Writes nothing; may be repeated. */
@@ -36,8 +36,8 @@ public interface Container extends SegmentStore {
     /** Checkpoints, then marks and deletes all garbage. */
     CompletableFuture<Void> collectNow();
 
-    /** Lists all of the container's keys, then marks and deletes the orphans. */
-    CompletableFuture<Void> auditNow();
+    /** Lists the keys of all epochs from {@code minimumEpoch}, then marks and deletes the orphans. */
+    CompletableFuture<Void> auditNow(long minimumEpoch);
 
     /** Pauses or resumes truncation by retention policies. The setting ends with this instance. */
     CompletableFuture<Void> setRetentionPaused(boolean paused);

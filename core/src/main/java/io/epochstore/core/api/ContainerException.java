@@ -5,10 +5,24 @@ public final class ContainerException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final ErrorCode code;
+    private final long offset;
 
     public ContainerException(ErrorCode code, String message) {
+        this(code, message, 0);
+    }
+
+    public ContainerException(ErrorCode code, String message, long offset) {
         super(message, null, false, false);
         this.code = code;
+        this.offset = offset;
+    }
+
+    /**
+     * Returns the segment's start offset for {@code OFFSET_TRUNCATED}; its length for {@code OFFSET_OUT_OF_RANGE},
+     * {@code OFFSET_MISMATCH} and {@code SEGMENT_SEALED}; and otherwise 0.
+     */
+    public long getOffset() {
+        return offset;
     }
 
     public ErrorCode getCode() {

@@ -6,13 +6,14 @@ public sealed interface Outcome<T> {
     default T getOrThrow() {
         return switch (this) {
             case Success<T> success -> success.value();
-            case Failure<T> failure -> throw new ContainerException(failure.code(), failure.message());
+            case Failure<T> failure ->
+                throw new ContainerException(failure.code(), failure.message(), failure.offset());
         };
     }
 
     /** The item is durable. */
     record Success<T>(T value) implements Outcome<T> {}
 
-    /** The item was refused and changed nothing. */
-    record Failure<T>(ErrorCode code, String message) implements Outcome<T> {}
+    /** The item was refused and changed nothing. See {@link ContainerException#getOffset()}. */
+    record Failure<T>(ErrorCode code, String message, long offset) implements Outcome<T> {}
 }

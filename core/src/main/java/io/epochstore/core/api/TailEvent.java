@@ -13,5 +13,5 @@ public sealed interface TailEvent {
     record EndOfSegment(long subscriptionId, long length) implements TailEvent {}
 
     /** Ends the subscription. After {@link ErrorCode#NOT_OWNER}, subscribe again at the current owner. */
-    record Failed(long subscriptionId, ErrorCode code, String message) implements TailEvent {}
+    record Failed(long subscriptionId, ErrorCode code, String message, long offset) implements TailEvent {}
 }
