@@ -1,0 +1,160 @@
+package io.epochstore.core.takeover;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.journal.JournalRecord;
+import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.journal.SealPosition;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.JournalKey;
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.layout.Parallel;
+import io.epochstore.core.layout.Slot;
+import io.epochstore.core.log.LogHeader;
+import io.epochstore.core.log.LogReader;
+import io.epochstore.runtime.Scheduler;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Reads, and on request seals, the journal and log of one epoch. One task uses it at a time; all methods block. */
+final class EpochRecovery {
+    /** The final state of an epoch, and where its journal and log end. */
+    record SealedEpoch(RecoveredState state, SealPosition journalSeal, SealPosition logSeal) {}
+
+    private final ContainerStore store;
+    private final Scheduler scheduler;
+    private final JournalState firstSnapshot;
+    private final SlotScanner<JournalRecord> journal;
+    private final SlotScanner<LogHeader> log;
+    private final Map<LogKey, LogHeader> inheritedHeaders = new HashMap<>();
+
+    EpochRecovery(ContainerStore store, Scheduler scheduler, EpochRecord epochRecord) {
+        this.store = store;
+        this.scheduler = scheduler;
+        firstSnapshot = epochRecord.snapshot();
+        long epoch = firstSnapshot.epoch();
+        journal = new SlotScanner<>(new SlotSequence.Journal(store, epoch), scheduler, JournalState.FIRST_SLOT);
+        log = new SlotScanner<>(new SlotSequence.Log(store, epoch), scheduler, 0);
+    }
+
+    long getEpoch() {
+        return firstSnapshot.epoch();
+    }
+
+    /** Reads the journal and the live log headers. */
+    void prefetch(TakeoverHint hint) {
+        scanLog(scanJournal(hint), hint);
+    }
+
+    /**
+     * Returns a state that includes every operation acknowledged before the call, provided that the epoch is still the
+     * latest afterwards. Returns empty if a checkpoint passed the log scan; the caller may then try again.
+     */
+    Optional<RecoveredState> tryReadCommitted(TakeoverHint hint) {
+        prefetch(hint);
+        // Any chunk that was collected during the log scan is below the log start of a version read after it.
+        JournalState state = scanJournal(hint);
+        return log.advanceStart(state.logStart()) ? Optional.empty() : Optional.of(buildState(state));
+    }
+
+    /** Reads what followed the prefetch in one round, and returns whether both seals are where {@code hint} says. */
+    boolean scanToSeals(TakeoverHint hint) {
+        TakeoverHint position = restrictHint(hint);
+        CompletableFuture<Boolean> logSealed = scheduler.fork("log-scan", () -> log.scanToSeal(position.logOffset()));
+        boolean journalSealed = journal.scanToSeal(position.journalOffset());
+        return scheduler.await(logSealed) && journalSealed;
+    }
+
+    /**
+     * Seals the journal, then the log.
+     *
+     * @param sealsObserved the result of {@link #scanToSeals}, which makes a search unnecessary
+     */
+    SealedEpoch seal(TakeoverHint hint, boolean sealsObserved) {
+        CompletableFuture<?> logScan = CompletableFuture.allOf();
+        if (!sealsObserved) {
+            // The log scan overlaps the journal seal. It only caches content, so its log start may be stale.
+            JournalState unsealedState = scanJournal(hint);
+            logScan = scheduler.forkAction("log-scan", () -> scanLog(unsealedState, hint));
+        }
+        var sealer = new SlotSealer(store, scheduler);
+        SealPosition journalSeal = sealer.seal(journal);
+        scheduler.await(logScan);
+
+        // The owner can now mark nothing more, so no slot from this version's log start can be collected.
+        JournalState state = replayJournal();
+        if (log.advanceStart(state.logStart())) {
+            scanLog(state, hint);
+        }
+        SealPosition logSeal = sealer.seal(log);
+        return new SealedEpoch(buildState(state), journalSeal, logSeal);
+    }
+
+    private JournalState scanJournal(TakeoverHint hint) {
+        journal.scan(restrictHint(hint).journalOffset());
+        return replayJournal();
+    }
+
+    private JournalState replayJournal() {
+        JournalState state = firstSnapshot;
+        for (Map.Entry<Long, JournalRecord> slot :
+                journal.getCommittedContents().entrySet()) {
+            var key = new JournalKey(store.containerId(), getEpoch(), slot.getKey());
+            try {
+                state = switch (slot.getValue()) {
+                    case JournalRecord.Snapshot snapshot -> snapshot.state();
+                    case JournalRecord.Delta delta -> state.applyEdits(delta.edits(), delta.timeMillis());
+                };
+            } catch (IllegalArgumentException exception) {
+                throw new CorruptObjectException(key, "the delta does not apply: " + exception.getMessage());
+            }
+            checkState(state.offset() == key.offset(), "replay of %s produced version %s", key, state.offset());
+        }
+        return state;
+    }
+
+    private void scanLog(JournalState state, TakeoverHint hint) {
+        List<LogKey> keys = streamInheritedKeys(state)
+                .filter(key -> !inheritedHeaders.containsKey(key))
+                .toList();
+        CompletableFuture<List<Slot<LogHeader>>> inheritedSlots = scheduler.fork(
+                "inherited-log-scan",
+                () -> Parallel.map(
+                        scheduler, "slot-read", Probes.MAX_CONCURRENCY, keys, new LogReader(store)::readSlot));
+        log.advanceStart(state.logStart());
+        log.scan(restrictHint(hint).logOffset());
+        for (Slot<LogHeader> slot : scheduler.await(inheritedSlots)) {
+            // The owner may have collected a chunk since this version; buildState requires only those still live.
+            if (slot instanceof Slot.Written<LogHeader> written) {
+                inheritedHeaders.put(written.content().key(), written.content());
+            }
+        }
+    }
+
+    private RecoveredState buildState(JournalState state) {
+        Stream<LogHeader> inherited = streamInheritedKeys(state).map(this::requireInheritedHeader);
+        return new RecoveredState(
+                state,
+                Stream.concat(inherited, log.getCommittedContents().values().stream())
+                        .toList());
+    }
+
+    private LogHeader requireInheritedHeader(LogKey key) {
+        LogHeader header = inheritedHeaders.get(key);
+        if (header == null) {
+            throw CorruptObjectException.forMissingObject(
+                    key, "the journal of epoch " + getEpoch() + " lists it as live");
+        }
+        return header;
+    }
+
+    private static Stream<LogKey> streamInheritedKeys(JournalState state) {
+        return state.inheritedLog().stream().flatMap(range -> range.streamKeys(state.containerId()));
+    }
+}

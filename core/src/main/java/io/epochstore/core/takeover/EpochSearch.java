@@ -1,0 +1,121 @@
+package io.epochstore.core.takeover;
+
+import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.EpochKey;
+import io.epochstore.core.layout.Format;
+import io.epochstore.core.layout.JournalKey;
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.layout.Parallel;
+import io.epochstore.runtime.Scheduler;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** Finds a container's latest epoch without listing. Epoch records are dense and permanent. All methods block. */
+final class EpochSearch {
+    /** A stale hint is usually only a few epochs behind, so this many successors are probed individually. */
+    private static final int ADJACENT_PROBES = 7;
+
+    private static final int EXPONENTIAL_PROBES = 14;
+
+    private final ContainerStore store;
+    private final Scheduler scheduler;
+
+    EpochSearch(ContainerStore store, Scheduler scheduler) {
+        this.store = store;
+        this.scheduler = scheduler;
+    }
+
+    /**
+     * Returns an epoch that was the latest at some time during the call, or empty if there was none. A correct {@code
+     * hintEpoch} takes one round.
+     */
+    Optional<EpochRecord> findLatest(long hintEpoch) {
+        long knownEpoch = 0;
+        if (hintEpoch >= Format.FIRST_EPOCH && hintEpoch <= Integer.MAX_VALUE) {
+            Candidate hinted = readCandidate(hintEpoch);
+            if (hinted.epochRecord().isPresent()) {
+                if (hinted.latest()) {
+                    return hinted.epochRecord();
+                }
+                knownEpoch = hintEpoch;
+            }
+        }
+        long epoch = searchAbove(knownEpoch);
+        Optional<EpochRecord> found = readCandidate(epoch).epochRecord();
+        if (found.isEmpty() && epoch >= Format.FIRST_EPOCH) {
+            throw CorruptObjectException.forMissingObject(getKey(epoch), "an earlier read found it present");
+        }
+        return found;
+    }
+
+    /**
+     * Returns whether no epoch follows {@code epoch}.
+     *
+     * @throws CorruptObjectException if the next epoch has left objects but its record is lost. Claiming that epoch
+     *     again would reuse its keys and drop its data
+     */
+    boolean isLatest(long epoch) {
+        EpochKey nextRecord = getKey(epoch + 1);
+        List<ChunkKey> evidence = List.of(
+                nextRecord,
+                getKey(epoch + 2),
+                new JournalKey(store.containerId(), epoch + 1, JournalState.FIRST_SLOT),
+                new LogKey(store.containerId(), epoch + 1, 0));
+        int firstPresent = probeKeys(evidence).indexOf(true);
+        if (firstPresent > 0 && !store.isSuperseded(epoch)) {
+            throw CorruptObjectException.forMissingObject(
+                    nextRecord, evidence.get(firstPresent) + " was written after it");
+        }
+        return firstPresent < 0;
+    }
+
+    private record Candidate(Optional<EpochRecord> epochRecord, boolean latest) {}
+
+    private Candidate readCandidate(long epoch) {
+        CompletableFuture<Boolean> latest = scheduler.fork("epoch-confirm", () -> isLatest(epoch));
+        return new Candidate(EpochRecord.read(store, epoch), scheduler.await(latest));
+    }
+
+    private long searchAbove(long knownEpoch) {
+        long highestPresent = knownEpoch;
+        NavigableSet<Long> absent = new TreeSet<>();
+        while (!absent.contains(highestPresent + 1)) {
+            Long upperBound = absent.higher(highestPresent);
+            LongStream epochs = upperBound == null
+                    ? LongStream.concat(
+                            LongStream.rangeClosed(highestPresent + 1, highestPresent + ADJACENT_PROBES),
+                            Probes.chooseExponential(highestPresent, ADJACENT_PROBES + 1, EXPONENTIAL_PROBES))
+                    : Probes.chooseBetween(highestPresent, upperBound, 1);
+            List<EpochKey> keys = epochs.mapToObj(this::getKey).toList();
+            List<Boolean> present = probeKeys(keys);
+            for (int index = 0; index < keys.size(); index++) {
+                if (present.get(index)) {
+                    highestPresent = keys.get(index).epoch();
+                } else {
+                    absent.add(keys.get(index).epoch());
+                }
+            }
+        }
+        return highestPresent;
+    }
+
+    private List<Boolean> probeKeys(List<? extends ChunkKey> keys) {
+        return Parallel.map(
+                scheduler,
+                "epoch-probe",
+                Probes.MAX_CONCURRENCY,
+                keys,
+                key -> store.objects().exists(key.format()));
+    }
+
+    private EpochKey getKey(long epoch) {
+        return new EpochKey(store.containerId(), epoch);
+    }
+}

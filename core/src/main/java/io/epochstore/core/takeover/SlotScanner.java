@@ -1,0 +1,186 @@
+package io.epochstore.core.takeover;
+
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.Parallel;
+import io.epochstore.core.layout.Slot;
+import io.epochstore.runtime.Scheduler;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+
+/**
+ * Finds the end of a journal or log, and keeps the slots that it has read. It writes nothing. One task uses it at a time.
+ *
+ * <p>It keeps content, which is immutable, and never absence. A search only chooses what to read: {@link #getEndOffset}
+ * depends on nothing but the slots observed.
+ */
+final class SlotScanner<T> {
+    /** An interval up to this long is read whole, and not searched further. */
+    private static final int SEARCH_RESOLUTION = 32;
+
+    private static final int EXPONENTIAL_PROBES = 10;
+
+    private final SlotSequence<T> sequence;
+    private final Scheduler scheduler;
+    private final NavigableMap<Long, T> contents = new TreeMap<>();
+    private final NavigableSet<Long> seals = new TreeSet<>();
+    private long startOffset;
+
+    /** Some slot's header states that every slot below this offset is committed. */
+    private long provenOffset;
+
+    SlotScanner(SlotSequence<T> sequence, Scheduler scheduler, long startOffset) {
+        this.sequence = sequence;
+        this.scheduler = scheduler;
+        this.startOffset = startOffset;
+    }
+
+    SlotSequence<T> getSequence() {
+        return sequence;
+    }
+
+    /**
+     * Discards the slots below {@code offset}. Returns true if {@code offset} is beyond everything read so far, so that
+     * earlier scans say nothing about the end.
+     */
+    boolean advanceStart(long offset) {
+        boolean beyondScannedSlots = offset > getTailOffset();
+        startOffset = Math.max(startOffset, offset);
+        contents.headMap(startOffset).clear();
+        return beyondScannedSlots;
+    }
+
+    /**
+     * Reads every needed slot that was committed before the call, and probes the slots above them. Takes one round if
+     * {@code hintOffset} is near the end.
+     */
+    void scan(long hintOffset) {
+        int probeDistance = sequence.getProbeDistance();
+        NavigableSet<Long> probed = new TreeSet<>();
+        long origin = clampHint(hintOffset);
+        readSlots(
+                LongStream.concat(
+                        chooseReplayRange(origin, origin + 2L * probeDistance),
+                        sequence.chooseDistantProbes(origin, startOffset + sequence.getMaxLength())),
+                probed);
+
+        Long upperBound = probed.ceiling(getTailOffset());
+        while (upperBound == null || upperBound - getTailOffset() > SEARCH_RESOLUTION) {
+            readSlots(
+                    upperBound == null
+                            ? Probes.chooseExponential(getTailOffset(), SEARCH_RESOLUTION, EXPONENTIAL_PROBES)
+                            : Probes.chooseBetween(getTailOffset(), upperBound, SEARCH_RESOLUTION),
+                    probed);
+            upperBound = probed.ceiling(getTailOffset());
+        }
+        if (!chooseReplayRange(getTailOffset(), getTailOffset() + probeDistance)
+                .allMatch(offset -> probed.contains(offset) || isOccupied(offset))) {
+            readSlots(chooseReplayRange(getTailOffset(), upperBound + probeDistance));
+        }
+        rereadProvenSlots();
+    }
+
+    /** Reads the slots up to {@code hintOffset} in one round, without probes, and returns whether they end in a seal. */
+    boolean scanToSeal(long hintOffset) {
+        long origin = clampHint(hintOffset);
+        readSlots(chooseReplayRange(origin, origin));
+        return isSealed(findFirstUnwritten());
+    }
+
+    /** Reads again the slots that seemed free although a later header proves them committed: the reads may have raced. */
+    void rereadProvenSlots() {
+        readSlots(LongStream.range(findFirstUnwritten(), provenOffset));
+    }
+
+    /**
+     * Returns the first slot, from the replay start, that is not known to hold owner content.
+     *
+     * @throws CorruptObjectException if a later slot proves that this one was committed
+     */
+    long getEndOffset() {
+        long endOffset = findFirstUnwritten();
+        if (endOffset < provenOffset) {
+            throw CorruptObjectException.forMissingObject(
+                    sequence.getKey(endOffset),
+                    "a later slot proves that all slots below " + provenOffset + " were committed");
+        }
+        return endOffset;
+    }
+
+    /** Returns the contents of the slots from the replay start up to {@link #getEndOffset}, by offset. */
+    SortedMap<Long, T> getCommittedContents() {
+        return Collections.unmodifiableSortedMap(contents.subMap(getReplayStart(getTailOffset()), getEndOffset()));
+    }
+
+    /** Returns the slot after the highest known owner content. Unlike the end offset, it may lie above a hole. */
+    long getTailOffset() {
+        return contents.isEmpty() ? startOffset : contents.lastKey() + 1;
+    }
+
+    /** Returns the highest known seal; there must be one. */
+    long getHighestSealOffset() {
+        return seals.last();
+    }
+
+    boolean isSealed(long offset) {
+        return seals.contains(offset);
+    }
+
+    boolean isOccupied(long offset) {
+        return contents.containsKey(offset) || seals.contains(offset);
+    }
+
+    void recordSlots(List<Long> offsets, List<Slot<T>> slots) {
+        for (int index = 0; index < offsets.size(); index++) {
+            switch (slots.get(index)) {
+                case Slot.Absent<T> _ -> {}
+                case Slot.Sealed<T> _ -> seals.add(offsets.get(index));
+                case Slot.Written<T> written -> {
+                    contents.put(offsets.get(index), written.content());
+                    provenOffset = Math.max(provenOffset, written.committedOffset());
+                }
+            }
+        }
+    }
+
+    private long findFirstUnwritten() {
+        long offset = getReplayStart(getTailOffset());
+        while (contents.containsKey(offset)) {
+            offset++;
+        }
+        return offset;
+    }
+
+    private long clampHint(long hintOffset) {
+        return Math.max(getTailOffset(), Math.min(hintOffset, startOffset + sequence.getMaxLength()));
+    }
+
+    private long getReplayStart(long tailOffset) {
+        return Math.max(startOffset, sequence.getReplayStart(tailOffset - 1));
+    }
+
+    private LongStream chooseReplayRange(long tailOffset, long lastOffset) {
+        return LongStream.rangeClosed(getReplayStart(tailOffset), lastOffset);
+    }
+
+    private void readSlots(LongStream candidates, Set<Long> probed) {
+        long[] offsets = candidates.toArray();
+        LongStream.of(offsets).forEach(probed::add);
+        readSlots(LongStream.of(offsets));
+    }
+
+    private void readSlots(LongStream candidates) {
+        List<Long> offsets = candidates
+                .distinct()
+                .filter(offset -> !isOccupied(offset))
+                .boxed()
+                .toList();
+        recordSlots(offsets, Parallel.map(scheduler, "slot-read", Probes.MAX_CONCURRENCY, offsets, sequence::readSlot));
+    }
+}

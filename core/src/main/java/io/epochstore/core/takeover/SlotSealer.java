@@ -1,0 +1,76 @@
+package io.epochstore.core.takeover;
+
+import io.epochstore.core.journal.SealPosition;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.Envelope;
+import io.epochstore.core.layout.Format;
+import io.epochstore.core.layout.Parallel;
+import io.epochstore.core.layout.Slot;
+import io.epochstore.core.layout.SystemChunkKey;
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.runtime.Scheduler;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** Seals a journal or log, also against an owner that is still writing it. */
+final class SlotSealer {
+    private static final int MAX_SEAL_DISTANCE = Format.MAX_LIVE_LOG_CHUNKS;
+
+    private final ContainerStore store;
+    private final Scheduler scheduler;
+
+    SlotSealer(ContainerStore store, Scheduler scheduler) {
+        this.store = store;
+        this.scheduler = scheduler;
+    }
+
+    /**
+     * Blocks until {@code scanner}, which must have scanned, has observed a seal and owner content in every needed slot
+     * below it.
+     *
+     * <p>The first attempt assumes a stopped owner. A contender that went on slot by slot would lose every race to a
+     * pipelined writer, so each later attempt seals, in parallel, a range that reaches beyond the owner's window and is
+     * twice as long as the one before.
+     */
+    <T> SealPosition seal(SlotScanner<T> scanner) {
+        SlotSequence<T> sequence = scanner.getSequence();
+        int minDistance = Math.max(sequence.getWindow(), sequence.getProbeDistance());
+        int distance = 0;
+        while (!scanner.isSealed(scanner.getEndOffset())) {
+            List<Long> offsets = LongStream.rangeClosed(scanner.getEndOffset(), scanner.getTailOffset() + distance)
+                    .filter(offset -> !scanner.isOccupied(offset))
+                    .boxed()
+                    .toList();
+            scanner.recordSlots(
+                    offsets,
+                    Parallel.map(
+                            scheduler,
+                            "slot-seal",
+                            Probes.MAX_CONCURRENCY,
+                            offsets,
+                            offset -> sealOrRead(sequence, offset)));
+            distance = Math.clamp(2L * distance, minDistance, MAX_SEAL_DISTANCE);
+        }
+        long sealOffset = scanner.getEndOffset();
+        return new SealPosition(
+                sealOffset, Math.max(sealOffset + sequence.getWindow() - 1, scanner.getHighestSealOffset()));
+    }
+
+    /** Creates a seal at {@code key} unless the slot is occupied. Blocks. */
+    CreateResult createSeal(SystemChunkKey key) {
+        return store.createObject(key, Envelope.encodeSeal(store.clusterId(), key));
+    }
+
+    private <T> Slot<T> sealOrRead(SlotSequence<T> sequence, long offset) {
+        SystemChunkKey key = sequence.getKey(offset);
+        if (createSeal(key) == CreateResult.CREATED) {
+            return new Slot.Sealed<>();
+        }
+        Slot<T> slot = sequence.readSlot(offset);
+        if (slot instanceof Slot.Absent) {
+            throw CorruptObjectException.forMissingObject(key, "a create found it present");
+        }
+        return slot;
+    }
+}

@@ -1,0 +1,112 @@
+package io.epochstore.core.takeover;
+
+import io.epochstore.core.journal.JournalRecord;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.Format;
+import io.epochstore.core.layout.JournalKey;
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.layout.Slot;
+import io.epochstore.core.layout.SystemChunkKey;
+import io.epochstore.core.log.LogHeader;
+import io.epochstore.core.log.LogReader;
+import java.util.stream.LongStream;
+
+/** What differs between an epoch's journal and its log, for the code that scans and seals both. */
+sealed interface SlotSequence<T> {
+    SystemChunkKey getKey(long offset);
+
+    /** Reads and verifies a slot. Blocks. */
+    Slot<T> readSlot(long offset);
+
+    /** Returns how many slots, from the lowest uncommitted one, the owner may be writing. */
+    int getWindow();
+
+    /** Returns how many consecutive slots above a free slot are read before it is taken for the end. */
+    int getProbeDistance();
+
+    /** Returns the expected limit on the number of live slots. It only shapes the search. */
+    int getMaxLength();
+
+    /** Returns sparse offsets above {@code origin}, for the first round of a search in which {@code limit} is likely free. */
+    LongStream chooseDistantProbes(long origin, long limit);
+
+    /** Returns the lowest slot that recovery can need if the owner has written {@code highestWritten}. */
+    long getReplayStart(long highestWritten);
+
+    /** A journal: serial, and replayed from its last snapshot. */
+    record Journal(ContainerStore store, long epoch) implements SlotSequence<JournalRecord> {
+        @Override
+        public JournalKey getKey(long offset) {
+            return new JournalKey(store.containerId(), epoch, offset);
+        }
+
+        @Override
+        public Slot<JournalRecord> readSlot(long offset) {
+            return JournalRecord.readSlot(store, getKey(offset));
+        }
+
+        @Override
+        public int getWindow() {
+            return 1;
+        }
+
+        @Override
+        public int getProbeDistance() {
+            return Format.SNAPSHOT_INTERVAL / 2;
+        }
+
+        @Override
+        public int getMaxLength() {
+            return Format.MAX_JOURNAL_RECORDS;
+        }
+
+        @Override
+        public LongStream chooseDistantProbes(long origin, long limit) {
+            return Probes.chooseExponential(origin, Format.SNAPSHOT_INTERVAL, Integer.SIZE)
+                    .takeWhile(offset -> offset < 2 * limit);
+        }
+
+        @Override
+        public long getReplayStart(long highestWritten) {
+            return highestWritten - highestWritten % Format.SNAPSHOT_INTERVAL;
+        }
+    }
+
+    /** A log: pipelined, and replayed from the log start that the journal gives. */
+    record Log(ContainerStore store, long epoch) implements SlotSequence<LogHeader> {
+        @Override
+        public LogKey getKey(long offset) {
+            return new LogKey(store.containerId(), epoch, offset);
+        }
+
+        @Override
+        public Slot<LogHeader> readSlot(long offset) {
+            return new LogReader(store).readSlot(getKey(offset));
+        }
+
+        @Override
+        public int getWindow() {
+            return Format.LOG_WINDOW;
+        }
+
+        @Override
+        public int getProbeDistance() {
+            return Format.LOG_WINDOW / 2;
+        }
+
+        @Override
+        public int getMaxLength() {
+            return Format.MAX_LIVE_LOG_CHUNKS;
+        }
+
+        @Override
+        public LongStream chooseDistantProbes(long origin, long limit) {
+            return Probes.chooseBetween(origin, limit + Format.LOG_WINDOW, Format.LOG_WINDOW);
+        }
+
+        @Override
+        public long getReplayStart(long highestWritten) {
+            return 0;
+        }
+    }
+}

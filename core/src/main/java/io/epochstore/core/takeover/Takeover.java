@@ -1,0 +1,174 @@
+package io.epochstore.core.takeover;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.EpochKey;
+import io.epochstore.core.layout.FencedException;
+import io.epochstore.core.layout.IncompatibleStoreException;
+import io.epochstore.core.layout.JournalKey;
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.layout.Parallel;
+import io.epochstore.core.layout.SystemChunkKey;
+import io.epochstore.core.takeover.EpochRecovery.SealedEpoch;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One contender's takeover of a container. One task uses it at a time; all methods block.
+ *
+ * <ol>
+ *   <li>Find the latest epoch.
+ *   <li>Seal its journal, so that its owner can mark nothing more for deletion.
+ *   <li>Seal its log, so that its owner can acknowledge nothing more.
+ *   <li>Create the next epoch's record. This is the commit.
+ * </ol>
+ *
+ * <p>A contender that stops before the last step leaves only seals. {@code docs/takeover.md} has the safety argument and
+ * the bound on round trips.
+ */
+public final class Takeover {
+    private static final int MAX_READ_ONLY_ATTEMPTS = 32;
+
+    private final ContainerStore store;
+    private final Environment environment;
+    private final Scheduler scheduler;
+    private final EpochSearch epochs;
+    private @Nullable EpochRecovery prefetched;
+
+    public Takeover(ContainerStore store, Environment environment) {
+        this.store = store;
+        this.environment = environment;
+        this.scheduler = environment.scheduler();
+        this.epochs = new EpochSearch(store, scheduler);
+    }
+
+    /**
+     * Seals an owner's own epoch in one round, which saves its successor two. Safe at any time: a slot that turns out to
+     * be occupied only makes the successor seal a later one.
+     *
+     * @param position the owner's epoch and its first free journal and log slots
+     */
+    public static void sealOwnEpoch(ContainerStore store, Scheduler scheduler, TakeoverHint position) {
+        List<SystemChunkKey> keys = List.of(
+                new JournalKey(store.containerId(), position.epoch(), position.journalOffset()),
+                new LogKey(store.containerId(), position.epoch(), position.logOffset()));
+        Parallel.forEach(scheduler, "self-seal", keys.size(), keys, new SlotSealer(store, scheduler)::createSeal);
+    }
+
+    /** Reads the latest epoch while its owner still serves, so that {@link #claim} has little left to read. Writes nothing. */
+    public void prefetch(TakeoverHint hint) {
+        openLatestEpoch(hint.epoch()).ifPresent(recovery -> {
+            recovery.prefetch(hint);
+            prefetched = recovery;
+        });
+    }
+
+    /**
+     * Fences the latest epoch and claims the next. All of the result's live log is inherited.
+     *
+     * @throws FencedException if another contender claimed that epoch
+     * @throws CorruptObjectException if a needed object is damaged or lost
+     * @throws IncompatibleStoreException if the latest epoch has an unsupported format version; nothing is sealed then
+     */
+    public RecoveredState claim(String ownerId, TakeoverHint hint) {
+        EpochRecovery recovery = prefetched;
+        prefetched = null;
+        if (recovery != null && hint.epoch() <= recovery.getEpoch()) {
+            CompletableFuture<Boolean> latest =
+                    scheduler.fork("epoch-confirm", () -> epochs.isLatest(recovery.getEpoch()));
+            boolean sealsObserved = recovery.scanToSeals(hint);
+            if (scheduler.await(latest)) {
+                return claimNextEpoch(ownerId, sealEpoch(recovery, hint, sealsObserved));
+            }
+        }
+        return openLatestEpoch(hint.epoch())
+                .map(latest -> claimNextEpoch(ownerId, sealEpoch(latest, hint, false)))
+                .orElseGet(() -> claimFirstEpoch(ownerId));
+    }
+
+    /**
+     * Returns a committed state that includes every operation acknowledged before the call, or empty if the container has
+     * never had an owner. Writes nothing, so a live owner may later collect the chunks that the result references.
+     *
+     * @throws FencedException if every attempt was invalidated by a takeover or a checkpoint
+     * @throws CorruptObjectException if a needed object is damaged or lost
+     */
+    public Optional<RecoveredState> recoverReadOnly(TakeoverHint hint) {
+        EpochRecovery recovery = openLatestEpoch(hint.epoch()).orElse(null);
+        for (int attempt = 1; recovery != null; attempt++) {
+            Optional<RecoveredState> state = Optional.empty();
+            try {
+                state = recovery.tryReadCommitted(hint);
+            } catch (CorruptObjectException exception) {
+                throwUnlessSuperseded(recovery, exception);
+            }
+            boolean superseded = store.isSuperseded(recovery.getEpoch());
+            if (state.isPresent() && !superseded) {
+                prefetched = recovery;
+                return state;
+            }
+            if (attempt == MAX_READ_ONLY_ATTEMPTS) {
+                throw new FencedException(
+                        new EpochKey(store.containerId(), recovery.getEpoch()),
+                        "the container changed during each of " + attempt + " read-only recoveries");
+            }
+            if (superseded) {
+                recovery = openLatestEpoch(recovery.getEpoch() + 1).orElseThrow();
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<EpochRecovery> openLatestEpoch(long hintEpoch) {
+        return epochs.findLatest(hintEpoch).map(epochRecord -> new EpochRecovery(store, scheduler, epochRecord));
+    }
+
+    private SealedEpoch sealEpoch(EpochRecovery recovery, TakeoverHint hint, boolean sealsObserved) {
+        try {
+            return recovery.seal(hint, sealsObserved);
+        } catch (CorruptObjectException exception) {
+            throwUnlessSuperseded(recovery, exception);
+            throw new FencedException(
+                    new EpochKey(store.containerId(), recovery.getEpoch() + 1),
+                    "another contender claimed the epoch and collected " + exception.getKey());
+        }
+    }
+
+    /** A later epoch collects its predecessor's objects, so an absence proves a loss only in the latest epoch. */
+    private void throwUnlessSuperseded(EpochRecovery recovery, CorruptObjectException exception) {
+        if (!exception.isMissing() || !store.isSuperseded(recovery.getEpoch())) {
+            throw exception;
+        }
+    }
+
+    private RecoveredState claimFirstEpoch(String ownerId) {
+        JournalState snapshot = JournalState.createInitial(store.containerId());
+        new EpochRecord(ownerId, generateAttemptId(), 0, 0, snapshot).create(store);
+        return new RecoveredState(snapshot, List.of());
+    }
+
+    private RecoveredState claimNextEpoch(String ownerId, SealedEpoch previous) {
+        long timeMillis = store.objects().estimateTimeMillis().orElseGet(environment.clock()::currentTimeMillis);
+        JournalState snapshot =
+                previous.state().journal().startNextEpoch(previous.journalSeal(), previous.logSeal(), timeMillis);
+        new EpochRecord(
+                        ownerId,
+                        generateAttemptId(),
+                        previous.journalSeal().offset(),
+                        previous.logSeal().offset(),
+                        snapshot)
+                .create(store);
+        return new RecoveredState(snapshot, previous.state().liveLog());
+    }
+
+    private UUID generateAttemptId() {
+        return new UUID(environment.random().nextLong(), environment.random().nextLong());
+    }
+}
