@@ -13,6 +13,7 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            FormatCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

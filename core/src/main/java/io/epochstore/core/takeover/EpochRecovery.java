@@ -47,17 +47,12 @@ final class EpochRecovery {
         return firstSnapshot.epoch();
     }
 
-    /** Reads the journal and the live log headers. */
-    void prefetch(TakeoverHint hint) {
-        scanLog(scanJournal(hint), hint);
-    }
-
     /**
      * Returns a state that includes every operation acknowledged before the call, provided that the epoch is still the
      * latest afterwards. Returns empty if a checkpoint passed the log scan; the caller may then try again.
      */
     Optional<RecoveredState> tryReadCommitted(TakeoverHint hint) {
-        prefetch(hint);
+        scanLog(scanJournal(hint), hint);
         // Any chunk that was collected during the log scan is below the log start of a version read after it.
         JournalState state = scanJournal(hint);
         return log.advanceStart(state.logStart()) ? Optional.empty() : Optional.of(buildState(state));
@@ -94,6 +89,11 @@ final class EpochRecovery {
         }
         SealPosition logSeal = sealer.seal(log);
         return new SealedEpoch(buildState(state), journalSeal, logSeal);
+    }
+
+    /** Offsets from another epoch would only misdirect the search. */
+    private TakeoverHint restrictHint(TakeoverHint hint) {
+        return hint.epoch() == getEpoch() ? hint : TakeoverHint.NONE;
     }
 
     private JournalState scanJournal(TakeoverHint hint) {

@@ -81,7 +81,8 @@ final class SlotScanner<T> {
         }
         if (!chooseReplayRange(getTailOffset(), getTailOffset() + probeDistance)
                 .allMatch(offset -> probed.contains(offset) || isOccupied(offset))) {
-            readSlots(chooseReplayRange(getTailOffset(), upperBound + probeDistance));
+            // If upperBound is a lost slot, the proof lies within one window above it.
+            readSlots(chooseReplayRange(getTailOffset(), upperBound + Math.max(probeDistance, sequence.getWindow())));
         }
         rereadProvenSlots();
     }
@@ -94,7 +95,7 @@ final class SlotScanner<T> {
     }
 
     /** Reads again the slots that seemed free although a later header proves them committed: the reads may have raced. */
-    void rereadProvenSlots() {
+    private void rereadProvenSlots() {
         readSlots(LongStream.range(findFirstUnwritten(), provenOffset));
     }
 

@@ -62,14 +62,6 @@ public final class Takeover {
         Parallel.forEach(scheduler, "self-seal", keys.size(), keys, new SlotSealer(store, scheduler)::createSeal);
     }
 
-    /** Reads the latest epoch while its owner still serves, so that {@link #claim} has little left to read. Writes nothing. */
-    public void prefetch(TakeoverHint hint) {
-        openLatestEpoch(hint.epoch()).ifPresent(recovery -> {
-            recovery.prefetch(hint);
-            prefetched = recovery;
-        });
-    }
-
     /**
      * Fences the latest epoch and claims the next. All of the result's live log is inherited.
      *
@@ -96,6 +88,8 @@ public final class Takeover {
     /**
      * Returns a committed state that includes every operation acknowledged before the call, or empty if the container has
      * never had an owner. Writes nothing, so a live owner may later collect the chunks that the result references.
+     *
+     * <p>This is also the prefetch of a planned handoff: a following {@link #claim} reads only what was written since.
      *
      * @throws FencedException if every attempt was invalidated by a takeover or a checkpoint
      * @throws CorruptObjectException if a needed object is damaged or lost

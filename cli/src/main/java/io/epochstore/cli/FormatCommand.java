@@ -1,0 +1,68 @@
+package io.epochstore.cli;
+
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.Format;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Writes the cluster record. */
+@Command(name = "format", description = "Create a cluster in the store. Deletes nothing, and is safe to run again.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class FormatCommand implements Runnable {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(
+            names = "--store",
+            required = true,
+            paramLabel = "URI",
+            description = "Comma-separated s3://bucket[/prefix][?endpoint=URL&region=NAME].")
+    private String store;
+
+    @Option(
+            names = "--containers",
+            required = true,
+            paramLabel = "N",
+            description = "The number of containers. It cannot change later.")
+    private int containerCount;
+
+    @Option(names = "--if-absent", description = "Accept an existing cluster even if its container count differs.")
+    private boolean ifAbsent;
+
+    @Override
+    public void run() {
+        if (containerCount < 1 || containerCount > Format.MAX_CONTAINERS) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--containers must be between 1 and " + Format.MAX_CONTAINERS + ", but is " + containerCount);
+        }
+        List<StoreUri> uris = StoreUri.parseList(store);
+        Environment environment = SystemEnvironment.create();
+        try (S3Stores stores = S3Stores.open(uris, environment, ByteBufAllocator.DEFAULT, "format")) {
+            List<RetryingObjectStore> buckets = stores.getBuckets().stream()
+                    .map(bucket -> new RetryingObjectStore(bucket, environment, RetryPolicy.BOUNDED))
+                    .toList();
+            List<String> bucketNames = uris.stream().map(StoreUri::toString).toList();
+            boolean formatted = buckets.getFirst().exists(ClusterRecord.KEY);
+            ClusterRecord cluster = formatted && ifAbsent
+                    ? ClusterRecord.load(buckets)
+                    : ClusterRecord.format(buckets, bucketNames, containerCount, environment.random());
+            spec.commandLine()
+                    .getOut()
+                    .printf(
+                            "%s cluster %s with %d containers%n",
+                            formatted ? "Found existing" : "Created", cluster.clusterId(), cluster.containerCount());
+        }
+    }
+}
