@@ -15,6 +15,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             FormatCommand.class,
             CommandLine.HelpCommand.class,
+            EmulatorCommand.class,
         })
 public final class Main {
     private Main() {}

@@ -1,0 +1,80 @@
+package io.epochstore.cli;
+
+import com.google.common.math.LongMath;
+import io.epochstore.emulator.Emulator;
+import io.epochstore.emulator.EmulatorOptions;
+import io.epochstore.emulator.control.LatencyProfile;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs the object store emulator until the process is terminated. */
+@Command(
+        name = "emulator",
+        description = "Run an S3 emulator with create-once objects, modelled latency and injectable faults.")
+final class EmulatorCommand implements Callable<Integer> {
+    private static final long BYTES_PER_MB = 1_000_000;
+
+    @Option(
+            names = "--bind",
+            paramLabel = "HOST",
+            description = "Address to listen on. The emulator checks no credentials.")
+    private String bindHost = "127.0.0.1";
+
+    @Option(names = "--port", description = "Port to listen on; 0 selects a free one.")
+    private int port = 9000;
+
+    @ArgGroup
+    private StorageMode storageMode = new StorageMode();
+
+    @Option(
+            names = "--memory-limit-mb",
+            description = "Memory for objects and uploads; by default 75%% of physical memory.")
+    private @Nullable Long memoryLimitMegabytes;
+
+    @Option(names = "--profile", description = "Latency profile: ${COMPLETION-CANDIDATES}.")
+    private LatencyProfile profile = LatencyProfile.NONE;
+
+    @Option(names = "--bucket", paramLabel = "NAME", description = "Bucket to create unless it exists. Repeatable.")
+    private List<String> buckets = new ArrayList<>();
+
+    @Option(names = "--seed", description = "Seed of latencies and fault selection.")
+    private long seed;
+
+    private static final class StorageMode {
+        @Option(names = "--data-directory", paramLabel = "DIRECTORY", description = "Where objects are stored.")
+        private Path dataDirectory = Path.of("emulator-data");
+
+        @Option(names = "--memory", description = "Keep objects in memory. They are lost on exit.")
+        private boolean isInMemory;
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        try (Emulator emulator = Emulator.start(createOptions())) {
+            System.out.println("ready " + emulator.getEndpoint().getAuthority());
+            // Every answered write is already durable, so termination needs no shutdown hook.
+            Thread.currentThread().join();
+            return 0;
+        }
+    }
+
+    private EmulatorOptions createOptions() {
+        EmulatorOptions options =
+                storageMode.isInMemory ? EmulatorOptions.inMemory() : EmulatorOptions.onDisk(storageMode.dataDirectory);
+        if (memoryLimitMegabytes != null) {
+            options = options.withMemoryLimitBytes(LongMath.saturatedMultiply(memoryLimitMegabytes, BYTES_PER_MB));
+        }
+        return options.withAddress(new InetSocketAddress(bindHost, port))
+                .withBuckets(buckets)
+                .withProfile(profile)
+                .withSeed(seed);
+    }
+}
