@@ -1,0 +1,70 @@
+package io.epochstore.core.chunk;
+
+import static io.epochstore.core.chunk.ChunkExtent.BLOCK_BYTES;
+
+import io.epochstore.core.layout.BinaryWriter;
+import io.epochstore.core.layout.Checksums;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.netty.buffer.ByteBuf;
+import java.util.UUID;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Encodes and verifies the checksum table of one extent. Immutable.
+ *
+ * <p>Each entry is masked with the identity of its block. A ranged read never sees the footer, so only the mask lets it
+ * reject intact bytes of another cluster, key, segment or offset.
+ */
+final class BlockChecksums {
+    private final ChunkExtent extent;
+    private final int seed;
+
+    BlockChecksums(UUID clusterId, ChunkExtent extent) {
+        byte[] identity = new BinaryWriter(128)
+                .writeUuid(clusterId)
+                .writeString(extent.chunk().format())
+                .writeLong(extent.segmentId())
+                .writeLong(extent.startOffset())
+                .writeInt(extent.length())
+                .toByteArray();
+        this.extent = extent;
+        this.seed = Checksums.computeCrc32c(identity, 0, identity.length);
+    }
+
+    /** Returns the CRC32C of the block at {@code index} in the readable bytes of {@code blocks}. */
+    static int computeBlockCrc32c(ByteBuf blocks, int index) {
+        int start = index * BLOCK_BYTES;
+        int length = Math.min(BLOCK_BYTES, blocks.readableBytes() - start);
+        return Checksums.computeCrc32c(blocks, blocks.readerIndex() + start, length);
+    }
+
+    /** Returns the stored table, given the plain CRC32C of each block by index. */
+    byte[] encodeTable(IntUnaryOperator blockCrc32c) {
+        var writer = new BinaryWriter(extent.getBlockCount() * Integer.BYTES);
+        for (int blockIndex = 0; blockIndex < extent.getBlockCount(); blockIndex++) {
+            writer.writeInt(applyMask(blockCrc32c.applyAsInt(blockIndex), blockIndex));
+        }
+        return writer.toByteArray();
+    }
+
+    /** Verifies {@code blocks} against {@code entries} of the table. Both start at {@code firstBlockIndex}. */
+    void verifyBlocks(int firstBlockIndex, ByteBuf blocks, ByteBuf entries) {
+        int blockCount = Math.ceilDiv(blocks.readableBytes(), BLOCK_BYTES);
+        for (int index = 0; index < blockCount; index++) {
+            int blockIndex = firstBlockIndex + index;
+            int stored = entries.getInt(entries.readerIndex() + index * Integer.BYTES);
+            int computed = applyMask(computeBlockCrc32c(blocks, index), blockIndex);
+            if (stored != computed) {
+                long offset = extent.startOffset() + (long) blockIndex * BLOCK_BYTES;
+                throw new CorruptObjectException(
+                        extent.chunk(),
+                        "the block at offset %d of segment %d has stored checksum %08x, computed %08x"
+                                .formatted(offset, extent.segmentId(), stored, computed));
+            }
+        }
+    }
+
+    private int applyMask(int crc32c, int blockIndex) {
+        return crc32c ^ (seed + blockIndex);
+    }
+}
