@@ -140,7 +140,10 @@ final class LogCodec {
                                 writer.writeByte(CREATE_SEGMENT).writeString(create.name()))
                         .writeLong(create.creationToken());
             case OpenWriter open ->
-                writer.writeByte(OPEN_WRITER).writeUuid(open.writerId()).writeVarLong(open.generation());
+                writer.writeByte(OPEN_WRITER)
+                        .writeUuid(open.writerId())
+                        .writeVarLong(open.generation())
+                        .writeVarLong(open.lastSequence());
             case SealSegment _ -> writer.writeByte(SEAL_SEGMENT);
             case TruncateSegment truncate -> writer.writeByte(TRUNCATE_SEGMENT).writeVarLong(truncate.startOffset());
             case DeleteSegment delete -> writer.writeByte(DELETE_SEGMENT).writeString(delete.name());
@@ -163,7 +166,8 @@ final class LogCodec {
                         reader.readInt());
             case CREATE_SEGMENT ->
                 new CreateSegment(segmentId, reader.readString(), readRetention(reader), reader.readLong());
-            case OPEN_WRITER -> new OpenWriter(segmentId, reader.readUuid(), reader.readVarLong());
+            case OPEN_WRITER ->
+                new OpenWriter(segmentId, reader.readUuid(), reader.readVarLong(), reader.readVarLong());
             case SEAL_SEGMENT -> new SealSegment(segmentId);
             case TRUNCATE_SEGMENT -> new TruncateSegment(segmentId, reader.readVarLong());
             case DELETE_SEGMENT -> new DeleteSegment(segmentId, reader.readString());

@@ -11,8 +11,8 @@ public sealed interface LogOperation {
     record CreateSegment(long segmentId, String name, RetentionPolicy retention, long creationToken)
             implements LogOperation {}
 
-    /** Starts a generation of a writer, which fences its earlier generations. */
-    record OpenWriter(long segmentId, UUID writerId, long generation) implements LogOperation {}
+    /** Starts a generation of a writer, which fences its earlier generations and continues after {@code lastSequence}. */
+    record OpenWriter(long segmentId, UUID writerId, long generation, long lastSequence) implements LogOperation {}
 
     /**
      * Appends {@code length} bytes at the segment offset {@code offset}.
