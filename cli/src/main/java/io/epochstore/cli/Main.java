@@ -14,6 +14,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             FormatCommand.class,
+            DevCommand.class,
             CommandLine.HelpCommand.class,
             EmulatorCommand.class,
         })

@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RetryingObjectStore implements ObjectStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(RetryingObjectStore.class);
+    private static final int ATTEMPTS_BEFORE_PROBING = 2;
     private static final int ATTEMPTS_BEFORE_WARNING = 10;
 
     private final ObjectStore delegate;
@@ -34,12 +35,15 @@ public final class RetryingObjectStore implements ObjectStore {
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        return callWithRetries(() -> delegate.create(key, content));
+        // A server that finds the key present may reset the connection during the upload, on every attempt.
+        return callWithRetries(attempt -> attempt > ATTEMPTS_BEFORE_PROBING && delegate.exists(key)
+                ? CreateResult.ALREADY_EXISTS
+                : delegate.create(key, content));
     }
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        return callWithRetries(() -> delegate.read(key, range));
+        return callWithRetries(_ -> delegate.read(key, range));
     }
 
     @Override
@@ -49,7 +53,7 @@ public final class RetryingObjectStore implements ObjectStore {
 
     @Override
     public ListPage list(String prefix, @Nullable String cursor) {
-        return callWithRetries(() -> delegate.list(prefix, cursor));
+        return callWithRetries(_ -> delegate.list(prefix, cursor));
     }
 
     @Override
@@ -57,11 +61,11 @@ public final class RetryingObjectStore implements ObjectStore {
         return delegate.estimateTimeMillis();
     }
 
-    private <T> T callWithRetries(Supplier<T> request) {
+    private <T> T callWithRetries(LongFunction<T> request) {
         var backoff = new Backoff(policy.initialDelay(), policy.maxDelay(), environment.random());
         for (long attempt = 1; ; attempt++) {
             try {
-                return request.get();
+                return request.apply(attempt);
             } catch (ObjectStoreException failure) {
                 if (!failure.isRetryable() || attempt == policy.maxAttempts()) {
                     throw failure;

@@ -1,0 +1,80 @@
+package io.epochstore.cli;
+
+import io.epochstore.harness.cluster.ClusterSpec;
+import io.epochstore.harness.cluster.LocalCluster;
+import io.epochstore.harness.cluster.LocalNode;
+import io.epochstore.harness.cluster.StoreSpec;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code epochstore dev}. */
+@Command(
+        name = "dev",
+        description = "Run a local cluster (emulator, ZooKeeper and nodes) that keeps its data across restarts.")
+final class DevCommand implements Callable<Integer> {
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    @Spec
+    private CommandSpec command;
+
+    @Option(names = "--data-directory", paramLabel = "DIRECTORY", description = "Holds the objects and the logs.")
+    private Path dataDirectory = Path.of("epochstore-data");
+
+    @Option(names = "--nodes", paramLabel = "COUNT", description = "The number of nodes.")
+    private int nodeCount = 3;
+
+    @Option(
+            names = "--containers",
+            paramLabel = "COUNT",
+            description = "The number of containers, if the directory is new.")
+    private int containerCount = 8;
+
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            description = "The first node's port; the others follow. 0 selects free ports.")
+    private int port = 7400;
+
+    @Option(
+            names = "--profile",
+            paramLabel = "NAME",
+            description = "The emulator's latency: none, s3-standard or s3-express.")
+    private String profile = "none";
+
+    @Override
+    public Integer call() throws InterruptedException {
+        ClusterSpec spec = ClusterSpec.of(
+                        dataDirectory, new StoreSpec.Emulated(profile, /* durable= */ true), nodeCount, containerCount)
+                .withFirstNodePort(port);
+        try (LocalCluster cluster = LocalCluster.start(spec)) {
+            PrintWriter output = command.commandLine().getOut();
+            output.println("nodes  " + String.join(",", cluster.getNodeAddresses()));
+            output.println("store  " + cluster.getStoreUri());
+            output.println("logs   " + cluster.getLogDirectory());
+            output.println("Press Ctrl-C to stop.");
+            output.println("ready " + cluster.getNodeAddresses().getFirst());
+            output.flush();
+            reportExitsUntilNoNodeRuns(cluster);
+            return 1;
+        }
+    }
+
+    /** A user may kill single nodes to watch a failover, so one exit does not end the cluster. */
+    private void reportExitsUntilNoNodeRuns(LocalCluster cluster) throws InterruptedException {
+        Set<String> reportedExits = new HashSet<>();
+        while (cluster.getNodes().stream().anyMatch(LocalNode::isAlive)) {
+            Thread.sleep(POLL_INTERVAL);
+            cluster.describeUnexpectedExits().stream()
+                    .filter(reportedExits::add)
+                    .forEach(command.commandLine().getErr()::println);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.epochstore.objectstore.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.emulator.Emulator;
+import io.epochstore.emulator.EmulatorOptions;
+import io.epochstore.emulator.control.FaultAction;
+import io.epochstore.emulator.control.FaultRule;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.ObjectStoreException.Kind;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the contract on one emulator bucket and on three, and checks how the adapter reports injected faults. */
+@ParameterizedClass
+@ValueSource(ints = {1, 3})
+class EmulatorContractTest extends ObjectStoreContract {
+    private final List<String> bucketNames;
+
+    @AutoClose
+    private final Emulator emulator;
+
+    EmulatorContractTest(int bucketCount) throws Exception {
+        bucketNames = IntStream.range(0, bucketCount)
+                .mapToObj(index -> "bucket-" + index)
+                .toList();
+        emulator = Emulator.start(EmulatorOptions.inMemory().withBuckets(bucketNames));
+    }
+
+    @Override
+    List<StoreUri> getBuckets() {
+        return bucketNames.stream()
+                .map(name -> new StoreUri(name, "", emulator.getEndpoint(), null))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"409, TRANSIENT", "500, TRANSIENT", "503, THROTTLED"})
+    void errorIsNeverReportedAsAbsentKey(int status, Kind expectedKind) {
+        injectOnce(new FaultAction.Fail(status));
+        assertFailure(() -> store.exists("c0/key"), expectedKind, "c0/key");
+    }
+
+    @Test
+    void lostResponseIsTransientAndNotRetried() {
+        injectOnce(new FaultAction.LoseResponse());
+        assertFailure(() -> create("c0/key", createBytes(10)), Kind.TRANSIENT, "c0/key");
+        assertThat(create("c0/key", createBytes(10))).isEqualTo(CreateResult.ALREADY_EXISTS);
+    }
+
+    @Test
+    void shortResponseIsNeverReturned() {
+        create("c0/key", createBytes(1_000_000));
+        injectOnce(new FaultAction.ShortRead());
+        assertFailure(() -> store.read("c0/key", ByteRange.all()), Kind.TRANSIENT, "c0/key");
+    }
+
+    @Test
+    void deleteReportsEachFailedKey() {
+        create("kept", createBytes(1));
+        create("deleted", createBytes(1));
+        emulator.getControl()
+                .addFault(FaultRule.of(new FaultAction.FailKeyDeletion()).withKeyPattern(".*kept"));
+        DeleteResult result = store.delete(List.of("kept", "deleted"));
+        assertThat(result.deletedKeys()).containsExactly("deleted");
+        assertThat(result.failures()).map(DeleteResult.Failure::key).containsExactly("kept");
+    }
+
+    private void injectOnce(FaultAction action) {
+        emulator.getControl()
+                .addFault(FaultRule.of(action).withClients(List.of("contract")).withMaxCount(1));
+    }
+}

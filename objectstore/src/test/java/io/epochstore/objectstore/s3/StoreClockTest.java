@@ -1,0 +1,50 @@
+package io.epochstore.objectstore.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.runtime.Clock;
+import org.junit.jupiter.api.Test;
+
+class StoreClockTest {
+    private long elapsedMillis;
+    private final Clock localClock = new Clock() {
+        @Override
+        public long nanoTime() {
+            return elapsedMillis * 1_000_000;
+        }
+
+        @Override
+        public long currentTimeMillis() {
+            throw new AssertionError("the estimate must not depend on the local wall clock");
+        }
+    };
+    private final StoreClock storeClock = new StoreClock(localClock);
+
+    @Test
+    void keepsHighestLowerBound() {
+        recordExchange(10, 50_000);
+        recordExchange(10, 51_000);
+        recordExchange(500, 51_000);
+        assertThat(storeClock.estimateTimeMillis()).hasValue(51_500);
+    }
+
+    @Test
+    void responseReadAfterPauseDoesNotMoveEstimateBack() {
+        recordExchange(10, 50_000);
+        recordExchange(30_000, 50_000);
+        assertThat(storeClock.estimateTimeMillis()).hasValue(80_000);
+    }
+
+    @Test
+    void followsStoreClockThatIsSetBack() {
+        recordExchange(10, 90_000);
+        recordExchange(10, 50_000);
+        assertThat(storeClock.estimateTimeMillis()).hasValue(50_000);
+    }
+
+    private void recordExchange(long latencyMillis, long dateMillis) {
+        long requestNanos = localClock.nanoTime();
+        elapsedMillis += latencyMillis;
+        storeClock.recordResponse(requestNanos, dateMillis);
+    }
+}
