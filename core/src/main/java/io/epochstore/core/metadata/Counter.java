@@ -1,0 +1,23 @@
+package io.epochstore.core.metadata;
+
+/** A container-wide number that starts at 0. The codes are part of the stored format. */
+public enum Counter {
+    /** The next unused serial, for segment ids and writer generations. */
+    NEXT_SERIAL(1),
+    /** The sequence below which the garbage queue is empty. */
+    GARBAGE_HEAD(2),
+    /** The sequence of the next garbage row. */
+    GARBAGE_TAIL(3),
+    /** The latest checkpointed commit time, in milliseconds. */
+    LAST_COMMIT_TIME(4);
+
+    private final int code;
+
+    Counter(int code) {
+        this.code = code;
+    }
+
+    int getCode() {
+        return code;
+    }
+}

@@ -1,0 +1,133 @@
+package io.epochstore.core.metadata;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.layout.PackKey;
+import io.epochstore.core.table.Row;
+import io.epochstore.core.table.TableStore;
+import io.epochstore.core.table.TableView;
+import io.epochstore.core.table.WriteBatch;
+import java.util.Collection;
+import java.util.List;
+
+/** Changes to one version of the tables. Its reads see its own writes. Not thread-safe. */
+public final class MetadataBatch extends MetadataView {
+    private final WriteBatch changes;
+
+    MetadataBatch(RowCodec codec, TableView base, WriteBatch changes) {
+        super(codec, base.withBatch(changes));
+        this.changes = changes;
+    }
+
+    /** Returns the changes, for {@link TableStore#flush}. */
+    public WriteBatch getChanges() {
+        return changes;
+    }
+
+    public boolean isEmpty() {
+        return changes.getRowCount() == 0;
+    }
+
+    public void putCounter(Counter counter, long value) {
+        changes.put(RowCodec.encodeNumber(Table.COUNTERS.encodeKey(counter.getCode()), value));
+    }
+
+    public void putAuditState(byte[] state) {
+        changes.put(new Row(Table.AUDIT_STATE.encodeKey(), state.clone()));
+    }
+
+    /** Puts the row by id. The name changes rarely, so {@link #putSegmentName} writes it separately. */
+    public void putSegment(SegmentRow segment) {
+        changes.put(RowCodec.encodeSegment(segment));
+    }
+
+    /** Removes the last rows of a deleted segment, after its name, extents and writers are gone. */
+    public void deleteSegment(long segmentId) {
+        changes.delete(Table.SEGMENTS.encodeKey(segmentId));
+        changes.delete(Table.SEGMENT_PROGRESS.encodeKey(segmentId));
+        deletePendingMark(segmentId);
+    }
+
+    public void putSegmentName(String name, long segmentId) {
+        changes.put(RowCodec.encodeNumber(Table.SEGMENT_NAMES.encodeKey(name), segmentId));
+    }
+
+    /** Frees {@code name}. If the name is also reused in this batch, call this first: the last change wins. */
+    public void deleteSegmentName(String name) {
+        changes.delete(Table.SEGMENT_NAMES.encodeKey(name));
+    }
+
+    public void putProgress(SegmentProgressRow progress) {
+        changes.put(RowCodec.encodeProgress(progress));
+    }
+
+    /** Records that a segment was truncated or deleted, so that its extents need marking. */
+    public void putPendingMark(long segmentId) {
+        changes.put(new Row(Table.PENDING_MARKS.encodeKey(segmentId), new byte[0]));
+    }
+
+    public void deletePendingMark(long segmentId) {
+        changes.delete(Table.PENDING_MARKS.encodeKey(segmentId));
+    }
+
+    public void putWriter(WriterRow writer) {
+        changes.put(RowCodec.encodeWriter(writer));
+    }
+
+    public void deleteWriter(WriterKey key) {
+        changes.delete(RowCodec.encodeWriterKey(key));
+    }
+
+    /** Adds an extent that overlaps no other. */
+    public void putExtent(ExtentRow extent) {
+        changes.put(RowCodec.encodeExtent(extent));
+    }
+
+    /** Removes a truncated extent. Compaction must use {@link #replaceExtents}: its output has the key of its last input. */
+    public void deleteExtent(ExtentRow extent) {
+        changes.delete(RowCodec.encodeExtentKey(extent));
+    }
+
+    /** Replaces the consecutive extents {@code inputs} with {@code output}, which covers the same bytes. */
+    public void replaceExtents(List<ExtentRow> inputs, ExtentRow output) {
+        long offset = output.startOffset();
+        for (ExtentRow input : inputs) {
+            checkArgument(
+                    input.segmentId() == output.segmentId() && input.startOffset() == offset,
+                    "input %s does not continue output %s at offset %s",
+                    input,
+                    output,
+                    offset);
+            offset = input.getEndOffset();
+        }
+        checkArgument(
+                offset == output.getEndOffset(), "inputs end at %s, the output at %s", offset, output.getEndOffset());
+        inputs.forEach(this::deleteExtent);
+        putExtent(output);
+    }
+
+    public void putPack(PackRow pack) {
+        changes.put(RowCodec.encodePack(pack));
+    }
+
+    public void deletePack(PackKey key) {
+        changes.delete(RowCodec.encodePackKey(key));
+    }
+
+    /** Appends {@code key} to the garbage queue. May block. */
+    public void addGarbage(ChunkKey key, long sizeBytes, long markTimeMillis) {
+        long sequence = getCounter(Counter.GARBAGE_TAIL);
+        changes.put(RowCodec.encodeGarbage(new GarbageRow(sequence, key, sizeBytes, markTimeMillis)));
+        putCounter(Counter.GARBAGE_TAIL, sequence + 1);
+    }
+
+    /** Removes {@code collected} from the garbage queue, and moves its head to the first remaining row. May block. */
+    public void removeGarbage(Collection<GarbageRow> collected) {
+        collected.forEach(row -> changes.delete(Table.GARBAGE.encodeKey(row.sequence())));
+        putCounter(
+                Counter.GARBAGE_HEAD,
+                scanGarbage().findFirst().map(GarbageRow::sequence).orElseGet(() -> getCounter(Counter.GARBAGE_TAIL)));
+    }
+}

@@ -1,0 +1,189 @@
+package io.epochstore.core.metadata;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.math.LongMath;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.layout.PackKey;
+import io.epochstore.core.table.KeyBound;
+import io.epochstore.core.table.Row;
+import io.epochstore.core.table.TableView;
+import io.epochstore.core.table.WriteBatch;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Reads the typed rows of one version of the tables. Immutable and thread-safe, unless it is a {@link MetadataBatch}.
+ *
+ * <p>Methods block and fail as {@link TableView} describes. Scans are lazy streams in key order that need no closing:
+ * bound them with {@code limit} or {@code takeWhile}. Batched lookups run in parallel and keep the order of their keys.
+ */
+public sealed class MetadataView permits MetadataBatch {
+    private final TableView rows;
+    private final RowCodec codec;
+
+    public MetadataView(int containerId, TableView rows) {
+        this(new RowCodec(containerId), rows);
+    }
+
+    MetadataView(RowCodec codec, TableView rows) {
+        this.codec = codec;
+        this.rows = rows;
+    }
+
+    /** Returns an empty batch of changes to this version. */
+    public MetadataBatch newBatch() {
+        return new MetadataBatch(codec, rows, new WriteBatch());
+    }
+
+    public long getCounter(Counter counter) {
+        return rows.get(Table.COUNTERS.encodeKey(counter.getCode()))
+                .map(codec::decodeNumber)
+                .orElse(0L);
+    }
+
+    /** Returns the audit's cursor and schedule, in the audit's own encoding. */
+    public Optional<byte[]> getAuditState() {
+        return rows.get(Table.AUDIT_STATE.encodeKey()).map(Row::getValue);
+    }
+
+    /** Returns the segment, which may be in the state {@link SegmentRow.State#DELETED}. */
+    public Optional<SegmentRow> getSegment(long segmentId) {
+        return rows.get(Table.SEGMENTS.encodeKey(segmentId)).map(codec::decodeSegment);
+    }
+
+    public List<Optional<SegmentRow>> getSegments(List<Long> segmentIds) {
+        return getAll(segmentIds, Table.SEGMENTS::encodeKey, codec::decodeSegment);
+    }
+
+    /** Returns the id of the segment that has {@code name} and is not deleted. */
+    public Optional<Long> getSegmentId(String name) {
+        return getSegmentIds(List.of(name)).getFirst();
+    }
+
+    public List<Optional<Long>> getSegmentIds(List<String> names) {
+        return getAll(names, Table.SEGMENT_NAMES::encodeKey, codec::decodeNumber);
+    }
+
+    /** Scans the segments from {@code firstSegmentId} on, deleted ones included. */
+    public Stream<SegmentRow> scanSegments(long firstSegmentId) {
+        return scanTable(Table.SEGMENTS, firstSegmentId).map(codec::decodeSegment);
+    }
+
+    /** Returns up to {@code limit} segments whose names have {@code prefix} and follow {@code afterName}, in UTF-8 byte order. */
+    public List<SegmentRow> listSegments(String prefix, String afterName, int limit) {
+        byte[] prefixKey = Table.SEGMENT_NAMES.encodeKey(prefix);
+        KeyBound successor = KeyBound.before(Table.SEGMENT_NAMES.encodeKey(afterName + '\0'));
+        List<Long> segmentIds = rows.scan(prefixKey, successor, KeyBound.afterPrefix(prefixKey))
+                .limit(limit)
+                .map(codec::decodeNumber)
+                .toList();
+        List<SegmentRow> segments =
+                getSegments(segmentIds).stream().flatMap(Optional::stream).toList();
+        checkState(segments.size() == segmentIds.size(), "one of the named segments %s has no row", segmentIds);
+        return segments;
+    }
+
+    /** Returns the progress of background work on a segment; both offsets are 0 if there has been none. */
+    public SegmentProgressRow getProgress(long segmentId) {
+        return rows.get(Table.SEGMENT_PROGRESS.encodeKey(segmentId))
+                .map(codec::decodeProgress)
+                .orElseGet(() -> new SegmentProgressRow(segmentId, 0, 0));
+    }
+
+    /** Scans the ids, from {@code firstSegmentId} on, of truncated or deleted segments whose extents may need marking. */
+    public Stream<Long> scanPendingMarks(long firstSegmentId) {
+        return scanTable(Table.PENDING_MARKS, firstSegmentId).map(row -> Table.decodeField(row.getKey(), 0));
+    }
+
+    public Optional<WriterRow> getWriter(WriterKey key) {
+        return rows.get(RowCodec.encodeWriterKey(key)).map(codec::decodeWriter);
+    }
+
+    public List<Optional<WriterRow>> getWriters(List<WriterKey> keys) {
+        return getAll(keys, RowCodec::encodeWriterKey, codec::decodeWriter);
+    }
+
+    /** Scans the writers of one segment. */
+    public Stream<WriterRow> scanWriters(long segmentId) {
+        return rows.scan(Table.WRITERS.encodeKey(segmentId), Table.WRITERS.getEnd(segmentId))
+                .map(codec::decodeWriter);
+    }
+
+    /** Scans the writers of all segments from {@code firstKey} on. Writer ids are ordered as unsigned numbers. */
+    public Stream<WriterRow> scanAllWriters(WriterKey firstKey) {
+        return rows.scan(RowCodec.encodeWriterKey(firstKey), Table.WRITERS.getEnd())
+                .map(codec::decodeWriter);
+    }
+
+    /** Scans the extents of a segment that end after {@code offset}. */
+    public Stream<ExtentRow> scanExtents(long segmentId, long offset) {
+        return rows.scan(Table.EXTENTS.encodeKey(segmentId, offset + 1), Table.EXTENTS.getEnd(segmentId))
+                .map(codec::decodeExtent);
+    }
+
+    /** Scans the extents of all segments. */
+    public Stream<ExtentRow> scanAllExtents() {
+        return scanTable(Table.EXTENTS).map(codec::decodeExtent);
+    }
+
+    /** Returns the extent that contains the byte at {@code offset}. */
+    public Optional<ExtentRow> findExtent(long segmentId, long offset) {
+        // No extent is longer than this, so a lookup in a truncated prefix does not cross all of its tombstones.
+        KeyBound end = Table.EXTENTS.getEnd(segmentId, LongMath.saturatedAdd(offset, Integer.MAX_VALUE));
+        return rows.scan(Table.EXTENTS.encodeKey(segmentId, offset + 1), end)
+                .findFirst()
+                .map(codec::decodeExtent)
+                .filter(extent -> extent.startOffset() <= offset);
+    }
+
+    /**
+     * Returns an append boundary, not below {@code minOffset}, at or before the first byte from {@code minOffset} on that
+     * committed at or after {@code timeMillis}. Returns empty if no extent has such a byte. Costs as much as a lookup by offset.
+     */
+    public OptionalLong findOffsetByTime(long segmentId, long minOffset, long timeMillis) {
+        return rows.scan(
+                        Table.EXTENTS.encodeKey(segmentId, minOffset + 1),
+                        RowCodec.getExtentTimeBound(segmentId, timeMillis),
+                        Table.EXTENTS.getEnd(segmentId))
+                .mapToLong(row -> Math.max(minOffset, codec.decodeExtent(row).findOffsetByTime(timeMillis)))
+                .findFirst();
+    }
+
+    public Optional<PackRow> getPack(PackKey key) {
+        return rows.get(RowCodec.encodePackKey(key)).map(codec::decodePack);
+    }
+
+    public List<Optional<PackRow>> getPacks(List<PackKey> keys) {
+        return getAll(keys, RowCodec::encodePackKey, codec::decodePack);
+    }
+
+    /** Scans all packs by epoch and offset, which is from the oldest to the newest. */
+    public Stream<PackRow> scanPacks() {
+        return scanTable(Table.PACKS).map(codec::decodePack);
+    }
+
+    /** Scans the garbage queue from its head. */
+    public Stream<GarbageRow> scanGarbage() {
+        return scanGarbage(0);
+    }
+
+    /** Scans the garbage queue from {@code firstSequence} on, without crossing the tombstones below its head. */
+    public Stream<GarbageRow> scanGarbage(long firstSequence) {
+        return scanTable(Table.GARBAGE, Math.max(firstSequence, getCounter(Counter.GARBAGE_HEAD)))
+                .map(codec::decodeGarbage);
+    }
+
+    private Stream<Row> scanTable(Table table, long... firstKeyFields) {
+        return rows.scan(table.encodeKey(firstKeyFields), table.getEnd());
+    }
+
+    private <K, V> List<Optional<V>> getAll(List<K> keys, Function<K, byte[]> keyEncoder, Function<Row, V> decoder) {
+        return rows.getAll(keys.stream().map(keyEncoder).toList()).stream()
+                .map(row -> row.map(decoder))
+                .toList();
+    }
+}

@@ -1,0 +1,51 @@
+package io.epochstore.core.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import io.epochstore.core.table.KeyBound;
+import java.nio.ByteBuffer;
+
+/** The tables that share the tree, and their key encoding. The prefixes are part of the stored format. */
+enum Table {
+    // Frequently rewritten tables are adjacent, so that merging them rewrites few chunks of extents.
+    COUNTERS(1),
+    AUDIT_STATE(2),
+    SEGMENT_NAMES(3),
+    SEGMENTS(4),
+    SEGMENT_PROGRESS(5),
+    PENDING_MARKS(6),
+    WRITERS(7),
+    PACKS(8),
+    GARBAGE(9),
+    EXTENTS(10);
+
+    private final byte prefix;
+
+    Table(int prefix) {
+        this.prefix = (byte) prefix;
+    }
+
+    /** Returns the key, or key prefix, with the given big-endian {@code fields}. */
+    byte[] encodeKey(long... fields) {
+        byte[] key = new byte[1 + fields.length * Long.BYTES];
+        ByteBuffer buffer = ByteBuffer.wrap(key).put(prefix);
+        for (long field : fields) {
+            buffer.putLong(field);
+        }
+        return key;
+    }
+
+    byte[] encodeKey(String text) {
+        return Bytes.concat(encodeKey(), text.getBytes(UTF_8));
+    }
+
+    /** Returns the position after all keys of this table that start with {@code fields}. */
+    KeyBound getEnd(long... fields) {
+        return KeyBound.afterPrefix(encodeKey(fields));
+    }
+
+    static long decodeField(byte[] key, int fieldIndex) {
+        return ByteBuffer.wrap(key).getLong(1 + fieldIndex * Long.BYTES);
+    }
+}

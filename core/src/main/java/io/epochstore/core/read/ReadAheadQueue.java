@@ -1,0 +1,155 @@
+package io.epochstore.core.read;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads a byte range in order, while later parts load in parallel. Blocks; not thread-safe.
+ *
+ * <p>The window doubles whenever the consumer has to wait and shrinks whenever all of it is already loaded, so a slow
+ * consumer holds little memory.
+ */
+final class ReadAheadQueue {
+    /** Read-ahead leaves one part in this many of the budget free, so that stalled consumers cannot block other reads. */
+    private static final int BUDGET_RESERVE_DIVISOR = 4;
+
+    /** A started read. It is charged to the budget until its bytes are returned or released. */
+    private record Request(int length, CompletableFuture<ByteBuf> bytes) {}
+
+    private final ReadSource source;
+    private final long segmentId;
+    private final long endOffset;
+    private final Scheduler scheduler;
+    private final MemoryBudget budget;
+    private final ReadSettings settings;
+    private final Queue<Fragment> fragments = new ArrayDeque<>();
+    private final Queue<Request> requests = new ArrayDeque<>();
+    private long returnedOffset;
+    private long requestedOffset;
+    private long windowBytes;
+
+    ReadAheadQueue(
+            ReadSource source,
+            long segmentId,
+            long startOffset,
+            long endOffset,
+            Scheduler scheduler,
+            MemoryBudget budget,
+            ReadSettings settings) {
+        checkArgument(
+                startOffset >= 0 && startOffset <= endOffset,
+                "startOffset %s is outside 0..%s",
+                startOffset,
+                endOffset);
+        this.source = source;
+        this.segmentId = segmentId;
+        this.endOffset = endOffset;
+        this.scheduler = scheduler;
+        this.budget = budget;
+        this.settings = settings;
+        returnedOffset = startOffset;
+        requestedOffset = startOffset;
+        windowBytes = settings.requestSizeBytes();
+    }
+
+    /** Returns the next bytes, which the caller releases, or empty at the end of the range. */
+    Optional<ByteBuf> takeNext() {
+        String lastMissingKey = null;
+        while (returnedOffset < endOffset) {
+            fillWindow();
+            try {
+                return Optional.of(takeHead());
+            } catch (CorruptObjectException failure) {
+                if (!failure.isMissing()) {
+                    throw failure;
+                }
+                // A chunk is deleted only after its bytes have moved or expired, so each retry names another object.
+                if (failure.getKey().equals(lastMissingKey)) {
+                    throw source.diagnoseMissingObject(failure);
+                }
+                lastMissingKey = failure.getKey();
+                discardReadAhead();
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Releases everything that was not returned, as soon as its request completes. Does not block. */
+    void discardReadAhead() {
+        for (Request request : requests) {
+            Futures.addCallback(
+                    request.bytes(),
+                    bytes -> {
+                        bytes.release();
+                        budget.release(request.length());
+                    },
+                    _ -> budget.release(request.length()));
+        }
+        requests.clear();
+        fragments.clear();
+        requestedOffset = returnedOffset;
+    }
+
+    private ByteBuf takeHead() {
+        Request head = requests.element();
+        if (!head.bytes().isDone()) {
+            windowBytes = Math.min(2 * windowBytes, settings.maxReadAheadBytes());
+        } else if (requests.stream().allMatch(request -> request.bytes().isDone())) {
+            windowBytes = Math.max(windowBytes - head.length(), settings.requestSizeBytes());
+        }
+        ByteBuf bytes = scheduler.await(head.bytes());
+        checkState(
+                bytes.readableBytes() == head.length(),
+                "expected %s bytes, read %s",
+                head.length(),
+                bytes.readableBytes());
+        requests.remove();
+        returnedOffset += head.length();
+        budget.release(head.length());
+        return bytes;
+    }
+
+    private void fillWindow() {
+        while (requestedOffset < endOffset && requests.size() < settings.maxConcurrentRequests()) {
+            long offset = requestedOffset;
+            Fragment fragment = findFragment(offset);
+            int length =
+                    (int) Math.min(Math.min(fragment.getEndOffset(), endOffset) - offset, settings.requestSizeBytes());
+            if (requests.isEmpty()) {
+                budget.acquireBlocking(length, scheduler);
+            } else if (offset + length - returnedOffset > windowBytes
+                    || !budget.tryAcquire(length, -budget.getCapacityBytes() / BUDGET_RESERVE_DIVISOR)) {
+                return;
+            }
+            requests.add(new Request(
+                    length,
+                    scheduler.fork("fragment-read", () -> fragment.reader().readRange(offset, length))));
+            requestedOffset += length;
+            if (requestedOffset == fragment.getEndOffset()) {
+                fragments.remove();
+            }
+        }
+    }
+
+    private Fragment findFragment(long offset) {
+        if (fragments.isEmpty()) {
+            fragments.addAll(source.resolveFragments(segmentId, offset, endOffset));
+        }
+        Fragment fragment = fragments.peek();
+        if (fragment == null || offset < fragment.startOffset() || offset >= fragment.getEndOffset()) {
+            throw new IllegalStateException("no fragment of segment %d contains offset %d; the next is %s"
+                    .formatted(segmentId, offset, fragment));
+        }
+        return fragment;
+    }
+}
