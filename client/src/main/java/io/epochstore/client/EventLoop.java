@@ -42,7 +42,7 @@ final class EventLoop implements Executor {
                 IDLE_THREAD_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                task -> createDaemonThread(task, "epochstore-client-callback"));
+                this::createCallbackThread);
         callbackExecutor.allowCoreThreadTimeOut(true);
     }
 
@@ -67,7 +67,7 @@ final class EventLoop implements Executor {
 
     /** Returns a future that repeats {@code source}, which completes on the loop, on the callback thread. */
     <T> CompletableFuture<T> toCallbackFuture(CompletableFuture<T> source) {
-        return source.whenCompleteAsync((value, failure) -> callbackThread = Thread.currentThread(), callbackExecutor);
+        return source.whenCompleteAsync((value, failure) -> {}, callbackExecutor);
     }
 
     boolean isCallbackThread() {
@@ -79,10 +79,7 @@ final class EventLoop implements Executor {
         if (!queuedCallbacks.isEmpty()) {
             List<Runnable> batch = queuedCallbacks;
             queuedCallbacks = new ArrayList<>();
-            callbackExecutor.execute(() -> {
-                callbackThread = Thread.currentThread();
-                batch.forEach(EventLoop::runLogged);
-            });
+            callbackExecutor.execute(() -> batch.forEach(EventLoop::runLogged));
         }
     }
 
@@ -92,6 +89,12 @@ final class EventLoop implements Executor {
         } catch (RuntimeException | Error failure) {
             LOG.error("Uncaught exception in a client task", failure);
         }
+    }
+
+    private Thread createCallbackThread(Runnable task) {
+        Thread thread = createDaemonThread(task, "epochstore-client-callback");
+        callbackThread = thread;
+        return thread;
     }
 
     private static Thread createDaemonThread(Runnable task, String name) {

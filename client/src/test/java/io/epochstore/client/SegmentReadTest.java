@@ -1,0 +1,174 @@
+package io.epochstore.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.ListSegmentsResponse;
+import io.epochstore.protocol.v1.ReadResponse;
+import io.epochstore.protocol.v1.SegmentDescription;
+import io.epochstore.protocol.v1.SubscribeRequest;
+import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.protocol.v1.SubscriptionEvent;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SegmentReadTest extends ScriptedClusterFixture {
+    private static final long OFFSET = 1L << 32;
+
+    @Test
+    void rangeReadResumesAtNextByteAndKeepsItsEnd() throws Exception {
+        try (SegmentInputStream input = client.openInputStream(SEGMENT_ID, OFFSET, Long.MAX_VALUE)) {
+            nodeA.reads.take().respond(createReadResponse(OFFSET, OFFSET + 6, "abc"));
+            assertThat(input.read()).isEqualTo('a');
+
+            publishRoute(nodeC.createRoute(0, 2, true));
+            var resumed = nodeC.reads.take();
+            resumed.complete(createReadResponse(OFFSET + 3, OFFSET + 6, "def"));
+
+            assertThat(resumed.request().getOffset()).isEqualTo(OFFSET + 3);
+            assertThat(resumed.request().getMaxLength()).isEqualTo(3);
+            assertThat(input).hasContent("bcdef");
+        }
+    }
+
+    @Test
+    void rangeReadThatEndsEarlyIsRetried() throws Exception {
+        var result = client.read(SEGMENT_ID, 0, 100);
+        nodeA.reads.take().complete(createReadResponse(0, 4, "ab"));
+        nodeA.reads.take().complete(createReadResponse(2, 4, "cd"));
+
+        assertThat(result.join().toStringUtf8()).isEqualTo("abcd");
+    }
+
+    @Test
+    void rangeReadRejectsGap() throws Exception {
+        var result = client.read(SEGMENT_ID, 0, 100);
+        nodeA.reads.take().complete(createReadResponse(1, 4, "bcd"));
+
+        assertRefused(result, ErrorReason.INTERNAL);
+    }
+
+    @Test
+    void idleReaderBoundsWhatTheNodeCanSend() throws Exception {
+        String data = "x".repeat(1 << 20);
+        try (SegmentInputStream input = client.openInputStream(SEGMENT_ID, 0, Long.MAX_VALUE)) {
+            var read = nodeA.reads.take();
+            long sentBytes = 0;
+            for (int attempt = 0; attempt < 100; attempt++) {
+                if (read.responses().isReady()) {
+                    read.respond(createReadResponse(sentBytes, Long.MAX_VALUE, data));
+                    sentBytes += data.length();
+                }
+                Thread.sleep(5);
+            }
+            assertThat(sentBytes).isLessThan(20 << 20);
+
+            input.skipNBytes(sentBytes);
+            waitUntil(read.responses()::isReady);
+        }
+    }
+
+    @Test
+    void subscriptionsShareStreamAndResumeAfterRedirect() throws Exception {
+        List<String> delivered = new CopyOnWriteArrayList<>();
+        Subscription subscription =
+                client.subscribe(SEGMENT_ID, 10, (offset, data) -> delivered.add(offset + data.toStringUtf8()));
+        var first = nodeA.subscribes.take();
+        try (Subscription other = client.subscribe(SEGMENT_ID * 2, 0, (offset, data) -> {})) {
+            assertThat(nodeA.subscribes.take().responses()).isSameAs(first.responses());
+            assertThat(other.getCompletion()).isNotDone();
+        }
+
+        sendEvent(first, SubscriptionEvent.newBuilder().setOffset(10), "abc");
+        sendEvent(
+                first,
+                SubscriptionEvent.newBuilder()
+                        .setError(ErrorDetail.newBuilder()
+                                .setReason(ErrorReason.NOT_OWNER)
+                                .setRedirect(nodeC.createRoute(0, 2, false))),
+                "");
+        var resumed = nodeC.subscribes.take();
+        sendEvent(resumed, SubscriptionEvent.newBuilder().setOffset(13).setEndOfSegment(true), "de");
+
+        assertThat(resumed.request().getStarts(0).getOffset()).isEqualTo(13);
+        assertThat(subscription.getCompletion().join()).isEqualTo(15);
+        assertThat(delivered).containsExactly("10abc", "13de");
+    }
+
+    @Test
+    void subscriptionRaisesLimitAfterDelivery() throws Exception {
+        reconnectClient(createConfig().setSubscriptionWindowBytes(4));
+        Subscription subscription = client.subscribe(SEGMENT_ID, 0, (offset, data) -> {});
+        var start = nodeA.subscribes.take();
+
+        sendEvent(start, SubscriptionEvent.newBuilder(), "abcde");
+
+        assertThat(start.request().getStarts(0).getLimitOffset()).isEqualTo(4);
+        assertThat(nodeA.subscribes.take().request().getLimits(0).getLimitOffset())
+                .isEqualTo(9);
+        subscription.close();
+        assertThat(subscription.getCompletion().join()).isEqualTo(5);
+    }
+
+    @Test
+    void listenerExceptionEndsSubscription() throws Exception {
+        Subscription subscription = client.subscribe(SEGMENT_ID, 0, (offset, data) -> {
+            throw new IllegalStateException("injected failure");
+        });
+        var start = nodeA.subscribes.take();
+
+        sendEvent(start, SubscriptionEvent.newBuilder(), "a");
+
+        assertFailed(subscription.getCompletion(), IllegalStateException.class);
+        waitUntil(start.responses()::isCancelled);
+    }
+
+    @Test
+    void listingMergesPagesOfAllContainersInByteOrder() throws Exception {
+        var names = CompletableFuture.supplyAsync(
+                () -> client.listSegments("").map(SegmentInfo::name).toList());
+        nodeA.lists.take().complete(createPage(true, "a", "c"));
+        // In UTF-16, the supplementary character would precede the fullwidth letter.
+        nodeB.lists.take().complete(createPage(false, "b", "🚚"));
+        var secondPage = nodeA.lists.take();
+        secondPage.complete(createPage(false, "Ｚ"));
+
+        assertThat(secondPage.request().getStartAfterName()).isEqualTo("c");
+        assertThat(names.join()).containsExactly("a", "b", "c", "Ｚ", "🚚");
+    }
+
+    private static ReadResponse createReadResponse(long offset, long endOffset, String data) {
+        return ReadResponse.newBuilder()
+                .setOffset(offset)
+                .setEndOffset(endOffset)
+                .setData(ByteString.copyFromUtf8(data))
+                .build();
+    }
+
+    private static ListSegmentsResponse createPage(boolean hasMore, String... names) {
+        return ListSegmentsResponse.newBuilder()
+                .setHasMore(hasMore)
+                .addAllSegments(Stream.of(names)
+                        .map(name ->
+                                SegmentDescription.newBuilder().setName(name).build())
+                        .toList())
+                .build();
+    }
+
+    private static void sendEvent(
+            ScriptedNode.Exchange<SubscribeRequest, SubscribeResponse> start,
+            SubscriptionEvent.Builder event,
+            String data) {
+        event.setSubscriptionId(start.request().getStarts(0).getSubscriptionId())
+                .setLength(data.length());
+        start.respond(SubscribeResponse.newBuilder()
+                .addEvents(event)
+                .setPayload(ByteString.copyFromUtf8(data))
+                .build());
+    }
+}
