@@ -1,5 +1,11 @@
 package io.epochstore.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochstore.cli.client.ClusterCommands;
+import io.epochstore.cli.client.ContainerCommands;
+import io.epochstore.cli.client.SegmentCommands;
+import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -15,6 +21,9 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             FormatCommand.class,
             DevCommand.class,
+            SegmentCommands.class,
+            ContainerCommands.class,
+            ClusterCommands.class,
             CommandLine.HelpCommand.class,
             EmulatorCommand.class,
         })
@@ -28,6 +37,10 @@ public final class Main {
     /** Returns the parser of all commands. */
     public static CommandLine createCommandLine() {
         return new CommandLine(new Main())
+                .setExecutionExceptionHandler(new ErrorReporter())
+                .setParameterExceptionHandler(new ErrorReporter())
+                // Segment names and JSON are UTF-8 in every locale.
+                .setOut(new PrintWriter(System.out, true, UTF_8))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 // A segment name may start with @.
                 .setExpandAtFiles(false);

@@ -1,0 +1,130 @@
+package io.epochstore.cli.client;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import io.epochstore.client.ClusterStatus;
+import io.epochstore.protocol.v1.ContainerReport;
+import io.epochstore.protocol.v1.GetClusterStatusResponse;
+import io.epochstore.protocol.v1.NodeDescription;
+import io.epochstore.protocol.v1.NodeReport;
+import io.epochstore.protocol.v1.Route;
+import io.epochstore.protocol.v1.TakeoverReport;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Formats a cluster's status as text tables. */
+final class ClusterStatusFormatter {
+    private static final int MAX_TAKEOVER_ROWS = 10;
+
+    private ClusterStatusFormatter() {}
+
+    static String formatStatus(ClusterStatus status) {
+        GetClusterStatusResponse topology = status.topology();
+        String summary = "Cluster %s: %s nodes, %s of %s containers serving%s"
+                .formatted(
+                        topology.getClusterId(),
+                        topology.getNodesCount(),
+                        status.getServingContainerCount(),
+                        topology.getContainerCount(),
+                        topology.getRetentionPaused() ? ", retention paused" : "");
+        return String.join(
+                "\n\n",
+                summary,
+                formatTable(
+                        "NODE ADDRESS STATE CONTAINERS MB/S MEMORY_MB",
+                        topology.getNodesList().stream().map(node -> createNodeRow(status, node))),
+                formatTable(
+                        "CONTAINER NODE EPOCH STATE MB/S LOG_CHUNKS PACKS GARBAGE_CHUNKS",
+                        topology.getRoutesList().stream().map(route -> createContainerRow(status, route))),
+                formatTable("TAKEOVER CONTAINER EPOCH NODE PLANNED MILLIS REQUESTS LISTS", createTakeoverRows(status)));
+    }
+
+    private static List<Object> createNodeRow(ClusterStatus status, NodeDescription node) {
+        NodeReport report = status.nodeReports().get(node.getNodeId());
+        if (report == null) {
+            return List.of(node.getNodeId(), node.getAddress(), "unreachable");
+        }
+        String state = (node.getDraining() ? "draining" : "up")
+                + (node.getNodeId().equals(status.topology().getControllerNodeId()) ? ",controller" : "");
+        long bytesPerSecond = report.getContainersList().stream()
+                .mapToLong(ContainerReport::getAppendBytesPerSecond)
+                .sum();
+        return List.of(
+                node.getNodeId(),
+                node.getAddress(),
+                state,
+                report.getContainersCount(),
+                formatMegabytes(bytesPerSecond),
+                formatMegabytes(report.getMemoryUsedBytes()) + "/" + formatMegabytes(report.getMemoryBudgetBytes()));
+    }
+
+    private static List<Object> createContainerRow(ClusterStatus status, Route route) {
+        ContainerReport report = status.findContainerReport(route).orElse(null);
+        if (report == null) {
+            return List.of(route.getContainerId(), route.getNodeId(), route.getEpoch(), "unavailable");
+        }
+        return List.of(
+                route.getContainerId(),
+                route.getNodeId(),
+                report.getEpoch(),
+                report.getRetentionPaused() ? "serving,retention-paused" : "serving",
+                formatMegabytes(report.getAppendBytesPerSecond()),
+                report.getLiveLogChunkCount(),
+                report.getPackChunkCount(),
+                report.getGarbageChunkCount());
+    }
+
+    private static Stream<List<Object>> createTakeoverRows(ClusterStatus status) {
+        return status.nodeReports().values().stream()
+                .flatMap(
+                        node -> node.getTakeoversList().stream().map(takeover -> Map.entry(node.getNodeId(), takeover)))
+                .sorted(Map.Entry.comparingByValue(Comparator.comparingLong(TakeoverReport::getCompletionTimeMillis)
+                        .reversed()))
+                .limit(MAX_TAKEOVER_ROWS)
+                .map(entry -> createTakeoverRow(entry.getKey(), entry.getValue()));
+    }
+
+    private static List<Object> createTakeoverRow(String nodeId, TakeoverReport takeover) {
+        return List.of(
+                Instant.ofEpochMilli(takeover.getCompletionTimeMillis()),
+                takeover.getContainerId(),
+                takeover.getEpoch(),
+                nodeId,
+                takeover.getPlanned(),
+                takeover.getDurationMillis(),
+                takeover.getRequestCount(),
+                takeover.getListRequestCount());
+    }
+
+    private static String formatMegabytes(long bytes) {
+        return String.format(Locale.ROOT, "%.1f", bytes / 1e6);
+    }
+
+    /** Aligns {@code rows} under the space-separated {@code header}. A row may omit its last cells. */
+    private static String formatTable(String header, Stream<List<Object>> rows) {
+        List<List<String>> cells = Stream.concat(
+                        Stream.of(Splitter.on(' ').splitToList(header)),
+                        rows.map(row -> row.stream().map(Object::toString).toList()))
+                .toList();
+        int[] widths = new int[cells.getFirst().size()];
+        for (List<String> row : cells) {
+            for (int column = 0; column < row.size(); column++) {
+                widths[column] = Math.max(widths[column], row.get(column).length());
+            }
+        }
+        return cells.stream().map(row -> formatRow(row, widths)).collect(Collectors.joining("\n"));
+    }
+
+    private static String formatRow(List<String> row, int[] widths) {
+        return IntStream.range(0, row.size())
+                .mapToObj(column -> Strings.padEnd(row.get(column), widths[column], ' '))
+                .collect(Collectors.joining("  "))
+                .stripTrailing();
+    }
+}

@@ -1,0 +1,57 @@
+package io.epochstore.cli.client;
+
+import io.epochstore.client.AdminClient;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.protocol.v1.Route;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code container} subcommands. */
+@Command(name = "container", description = "Move containers, and run their background tasks now.")
+public final class ContainerCommands {
+    @Command(name = "move", description = "Move a container by a planned handoff, and exit when the node serves it.")
+    void moveContainer(
+            @Parameters(index = "0", paramLabel = "CONTAINER", description = "The container id.") int containerId,
+            @Parameters(index = "1", paramLabel = "NODE", description = "The id of the target node.") String nodeId,
+            @Mixin ConnectionOptions connection,
+            @Mixin ResultPrinter printer) {
+        try (EpochstoreClient client = connection.connectClient()) {
+            Route route = client.getAdmin().moveContainer(containerId, nodeId).join();
+            printer.printResult(
+                    ResultPrinter.toFieldMap(route),
+                    "Container %s is on %s at epoch %s".formatted(containerId, route.getNodeId(), route.getEpoch()));
+        }
+    }
+
+    @Command(name = "compact", description = "Move every retained byte from the log and packs into segment chunks.")
+    void compactContainers(
+            @Mixin ContainerSelection selection, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
+        selection.runTask(connection, printer, "Compacted", AdminClient::compactContainer);
+    }
+
+    @Command(name = "collect", description = "Delete all garbage chunks.")
+    void collectContainers(
+            @Mixin ContainerSelection selection, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
+        selection.runTask(connection, printer, "Collected", AdminClient::collectContainer);
+    }
+
+    @Command(name = "audit", description = "List a container's objects and mark the unreferenced ones as garbage.")
+    void auditContainers(
+            @Mixin ContainerSelection selection,
+            @Option(
+                            names = "--minimum-epoch",
+                            paramLabel = "EPOCH",
+                            defaultValue = "0",
+                            description = "Skip the objects of lower epochs.")
+                    long minimumEpoch,
+            @Mixin ConnectionOptions connection,
+            @Mixin ResultPrinter printer) {
+        selection.runTask(
+                connection,
+                printer,
+                "Audited",
+                (admin, containerId) -> admin.auditContainer(containerId, minimumEpoch));
+    }
+}

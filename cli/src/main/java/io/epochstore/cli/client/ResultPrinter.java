@@ -1,0 +1,52 @@
+package io.epochstore.cli.client;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Prints a command's result as text or, with its option, as JSON. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ResultPrinter {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    @Option(names = "--json", description = "Print one JSON object per line.")
+    private boolean json;
+
+    /** Prints {@code text}, or {@code value} as JSON. */
+    void printResult(Object value, String text) {
+        PrintWriter output = command.commandLine().getOut();
+        output.println(json ? Json.MAPPER.valueToTree(value).toString() : text);
+        StandardOutput.checkWritten(output);
+    }
+
+    /** Returns all fields of {@code message}. Unlike protobuf's own JSON mapping, it keeps 64-bit integers as numbers. */
+    static Map<String, Object> toFieldMap(Message message) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+            fields.put(field.getJsonName(), toJsonValue(message.getField(field)));
+        }
+        return fields;
+    }
+
+    private static Object toJsonValue(Object value) {
+        return switch (value) {
+            case Message message -> toFieldMap(message);
+            case List<?> elements ->
+                elements.stream().map(ResultPrinter::toJsonValue).toList();
+            default -> value;
+        };
+    }
+
+    /** Defers loading Jackson until a command prints JSON. */
+    private static final class Json {
+        static final ObjectMapper MAPPER = new ObjectMapper();
+    }
+}

@@ -1,0 +1,205 @@
+package io.epochstore.cli.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RetentionPolicy;
+import io.epochstore.client.SegmentInfo;
+import io.epochstore.client.SegmentInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code segment} subcommands. */
+@Command(name = "segment", description = "Create, write, read and delete segments.")
+public final class SegmentCommands {
+    @Command(name = "create", description = "Create an empty segment. It keeps all its bytes unless a limit is given.")
+    void createSegment(
+            @Mixin SegmentName name,
+            @Mixin RetentionOptions retention,
+            @Mixin ConnectionOptions connection,
+            @Mixin ResultPrinter printer) {
+        try (EpochstoreClient client = connection.connectClient()) {
+            printSegment(
+                    printer,
+                    client.createSegment(name.getName(), retention.applyLimits(RetentionPolicy.KEEP_ALL))
+                            .join());
+        }
+    }
+
+    @Command(name = "append", description = "Append a file or standard input of any size, and exit when it is durable.")
+    void appendInput(
+            @Mixin SegmentName name,
+            @Parameters(
+                            index = "1",
+                            arity = "0..1",
+                            paramLabel = "FILE",
+                            defaultValue = "-",
+                            description = "The input file, or - for standard input.")
+                    Path file,
+            @Option(
+                            names = "--atomic",
+                            description =
+                                    "Send the input, at most 16 MiB, as one append that no other writer can interleave with.")
+                    boolean atomic,
+            @Option(
+                            names = "--expected-offset",
+                            paramLabel = "OFFSET",
+                            description = "Fail unless the input is stored contiguously from this offset.")
+                    @Nullable
+                    Long expectedOffset,
+            @Mixin ConnectionOptions connection,
+            @Mixin ResultPrinter printer)
+            throws IOException {
+        checkArgument(!Files.isDirectory(file), "input file %s is a directory", file);
+        try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file);
+                EpochstoreClient client = connection.connectClient()) {
+            var appender = new InputAppender(
+                    client.openWriter(name.getInfo(client).segmentId()).join(), expectedOffset);
+            InputAppender.Summary summary = atomic ? appender.appendAtomically(input) : appender.appendStream(input);
+            printer.printResult(
+                    summary,
+                    "Appended %s bytes%s"
+                            .formatted(
+                                    summary.appendedBytes(),
+                                    summary.offset() == null ? "" : " at offset " + summary.offset()));
+        }
+    }
+
+    @Command(name = "read", description = "Write a byte range to standard output; by default, every retained byte.")
+    void readRange(
+            @Mixin SegmentName name,
+            @Mixin StartOptions start,
+            @Option(
+                            names = "--length",
+                            paramLabel = "SIZE",
+                            converter = Quantities.SizeConverter.class,
+                            description = "Read at most this many bytes.")
+                    @Nullable
+                    Long maxLength,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        try (EpochstoreClient client = connection.connectClient()) {
+            SegmentInfo segment = name.getInfo(client);
+            long offset = start.resolveOffset(client, segment.segmentId(), segment.startOffset());
+            try (SegmentInputStream input = client.openInputStream(
+                    segment.segmentId(), offset, Objects.requireNonNullElse(maxLength, Long.MAX_VALUE))) {
+                for (ByteString data = input.readBuffer(); !data.isEmpty(); data = input.readBuffer()) {
+                    StandardOutput.writeBytes(data);
+                }
+            }
+        }
+    }
+
+    @Command(
+            name = "tail",
+            description =
+                    "Write bytes to standard output as they become durable, by default from the current length, until the segment is sealed.")
+    void tailSegment(@Mixin SegmentName name, @Mixin StartOptions start, @Mixin ConnectionOptions connection) {
+        try (EpochstoreClient client = connection.connectClient()) {
+            SegmentInfo segment = name.getInfo(client);
+            long startOffset = start.resolveOffset(client, segment.segmentId(), segment.length());
+            client.subscribe(segment.segmentId(), startOffset, (offset, data) -> StandardOutput.writeBytes(data))
+                    .getCompletion()
+                    .join();
+        }
+    }
+
+    @Command(name = "info", description = "Print the state of a segment.")
+    void printInfo(@Mixin SegmentName name, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
+        try (EpochstoreClient client = connection.connectClient()) {
+            printSegment(printer, name.getInfo(client));
+        }
+    }
+
+    @Command(name = "list", description = "Print the state of each segment, in name order.")
+    void listSegments(
+            @Option(
+                            names = "--prefix",
+                            paramLabel = "TEXT",
+                            description = "List only the names that start with this text.")
+                    @Nullable
+                    String prefix,
+            @Mixin ConnectionOptions connection,
+            @Mixin ResultPrinter printer) {
+        try (EpochstoreClient client = connection.connectClient()) {
+            client.listSegments(Objects.requireNonNullElse(prefix, ""))
+                    .forEach(segment -> printSegment(printer, segment));
+        }
+    }
+
+    @Command(name = "seal", description = "Make a segment refuse all later appends. Irreversible.")
+    void sealSegment(@Mixin SegmentName name, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
+        try (EpochstoreClient client = connection.connectClient()) {
+            printSegment(
+                    printer,
+                    client.sealSegment(name.getInfo(client).segmentId()).join());
+        }
+    }
+
+    @Command(name = "truncate", description = "Discard the bytes below an offset. Irreversible.")
+    void truncateSegment(
+            @Mixin SegmentName name,
+            @Parameters(index = "1", paramLabel = "OFFSET", description = "The offset of the first byte to keep.")
+                    long offset,
+            @Mixin ConnectionOptions connection,
+            @Mixin ResultPrinter printer) {
+        try (EpochstoreClient client = connection.connectClient()) {
+            printSegment(
+                    printer,
+                    client.truncateSegment(name.getInfo(client).segmentId(), offset)
+                            .join());
+        }
+    }
+
+    @Command(name = "retention", description = "Change the given retention limits of a segment, and print its state.")
+    void changeRetention(
+            @Mixin SegmentName name,
+            @Mixin RetentionOptions retention,
+            @Option(names = "--keep-all", description = "Remove both limits.") boolean keepAll,
+            @Mixin ConnectionOptions connection,
+            @Mixin ResultPrinter printer) {
+        checkArgument(!keepAll || retention.isEmpty(), "--keep-all excludes --max-age and --max-size");
+        try (EpochstoreClient client = connection.connectClient()) {
+            SegmentInfo segment = name.getInfo(client);
+            RetentionPolicy policy = keepAll ? RetentionPolicy.KEEP_ALL : retention.applyLimits(segment.retention());
+            printSegment(
+                    printer,
+                    policy.equals(segment.retention())
+                            ? segment
+                            : client.setRetention(segment.segmentId(), policy).join());
+        }
+    }
+
+    @Command(name = "delete", description = "Delete a segment and all its bytes. Irreversible.")
+    void deleteSegment(@Mixin SegmentName name, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
+        try (EpochstoreClient client = connection.connectClient()) {
+            SegmentInfo segment = name.getInfo(client);
+            client.deleteSegment(segment.segmentId()).join();
+            printer.printResult(segment, "Deleted " + segment.name());
+        }
+    }
+
+    private static void printSegment(ResultPrinter printer, SegmentInfo segment) {
+        RetentionPolicy retention = segment.retention();
+        printer.printResult(
+                segment,
+                "%s\tid=%s startOffset=%s length=%s sealed=%s%s%s"
+                        .formatted(
+                                segment.name(),
+                                segment.segmentId(),
+                                segment.startOffset(),
+                                segment.length(),
+                                segment.sealed(),
+                                retention.maxAgeMillis() == 0 ? "" : " maxAgeMillis=" + retention.maxAgeMillis(),
+                                retention.maxSizeBytes() == 0 ? "" : " maxSizeBytes=" + retention.maxSizeBytes()));
+    }
+}

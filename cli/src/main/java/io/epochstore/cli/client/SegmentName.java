@@ -1,0 +1,29 @@
+package io.epochstore.cli.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.SegmentInfo;
+import picocli.CommandLine.Parameters;
+
+/** The parameter that names a segment. */
+@SuppressWarnings("NullAway.Init") // picocli sets the field.
+final class SegmentName {
+    private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+    @Parameters(index = "0", paramLabel = "NAME", description = "The segment's name.")
+    private String name;
+
+    String getName() {
+        // The JVM replaces each argument byte that the locale cannot decode, which would merge different names.
+        checkArgument(
+                name.indexOf(REPLACEMENT_CHARACTER) < 0,
+                "segment name is not valid in the locale's encoding %s; set LC_ALL=C.UTF-8",
+                System.getProperty("native.encoding"));
+        return name;
+    }
+
+    SegmentInfo getInfo(EpochstoreClient client) {
+        return client.getSegmentInfo(getName()).join();
+    }
+}

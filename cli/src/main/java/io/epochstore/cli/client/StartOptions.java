@@ -1,0 +1,28 @@
+package io.epochstore.cli.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.client.EpochstoreClient;
+import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Where a read starts. */
+final class StartOptions {
+    @Option(names = "--offset", paramLabel = "OFFSET", description = "Start at this offset.")
+    private @Nullable Long offset;
+
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            description = "Start at or before the first byte committed at this time, such as 2027-01-08T02:00:00Z.")
+    private @Nullable Instant since;
+
+    long resolveOffset(EpochstoreClient client, long segmentId, long defaultOffset) {
+        checkArgument(offset == null || since == null, "--offset and --since are mutually exclusive");
+        return since == null
+                ? Objects.requireNonNullElse(offset, defaultOffset)
+                : client.findOffset(segmentId, since).join();
+    }
+}
