@@ -3,7 +3,9 @@ package io.epochstore.emulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.format.DateTimeFormatter;
@@ -50,6 +52,7 @@ class S3ProtocolTest {
         sdk = S3Client.builder()
                 .endpointOverride(fixture.emulator.getEndpoint())
                 .forcePathStyle(true)
+                .overrideConfiguration(settings -> settings.retryStrategy(retries -> retries.maxAttempts(1)))
                 .region(Region.US_EAST_1)
                 .credentialsProvider(() -> AwsBasicCredentials.create("test", "test"))
                 .build();
@@ -79,6 +82,25 @@ class S3ProtocolTest {
                             .contentLength())
                     .isEqualTo(size);
         }
+    }
+
+    /** The interim response of a request must not overtake the end of the previous response on its connection. */
+    @Test
+    void continuesConsecutiveUploads() throws IOException {
+        try (Socket socket = fixture.sendRawBytes("")) {
+            BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            for (int index = 0; index < 500; index++) {
+                String head = "PUT /data/" + index + " HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n";
+                socket.getOutputStream().write(head.getBytes(UTF_8));
+                assertThat(readResponseHead(input)).startsWith("HTTP/1.1 100 Continue");
+                socket.getOutputStream().write('x');
+                assertThat(readResponseHead(input)).startsWith("HTTP/1.1 200 OK");
+            }
+        }
+    }
+
+    private static List<String> readResponseHead(BufferedReader input) {
+        return input.lines().takeWhile(line -> !line.isEmpty()).toList();
     }
 
     @Test

@@ -119,11 +119,12 @@ public final class RequestProcessor {
                 return;
             }
             ResponseWriter writer = new ResponseWriter(exchange.getChannel(), latency, faults);
-            writer.sendHeaders(response);
+            long bodyBytes = head.method().equals(HttpMethod.HEAD) ? 0 : response.length();
+            writer.sendHeaders(response, bodyBytes);
             // A client that uploads more slowly than the model does not make the emulator late.
             long nowNanos = System.nanoTime();
             counters.recordResponse(Math.min(nowNanos - responseNanos, nowNanos - exchange.getLastByteNanos()));
-            writer.sendBody(response, head.method().equals(HttpMethod.HEAD) ? 0 : response.length(), responseNanos);
+            writer.sendBody(response, bodyBytes, responseNanos);
         }
     }
 

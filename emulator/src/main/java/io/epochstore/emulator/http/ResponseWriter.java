@@ -7,19 +7,24 @@ import io.epochstore.emulator.s3.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.time.Duration;
 
 /**
  * Sends one response at its modelled time and rate, with the faults that affect its transmission. Methods block the
  * request's thread, which bounds the memory of a slow reader to one piece of the body.
+ *
+ * <p>The message with a response's last byte also ends the response. If the end were a separate write, the client could
+ * send its next request in between, and the encoder would refuse that request's 100 Continue.
  */
 final class ResponseWriter {
     private static final int PIECE_BYTES = 512 << 10;
@@ -36,7 +41,7 @@ final class ResponseWriter {
 
     static void sendImmediately(Channel channel, Response response) throws IOException, InterruptedException {
         ResponseWriter writer = new ResponseWriter(channel, RequestLatency.ZERO, RequestFaults.NONE);
-        writer.sendHeaders(response);
+        writer.sendHeaders(response, response.length());
         writer.sendBody(response, response.length(), System.nanoTime());
     }
 
@@ -54,15 +59,20 @@ final class ResponseWriter {
         });
     }
 
-    void sendHeaders(Response response) throws InterruptedException {
+    /** Sends the headers, which end the response if {@code bodyBytes} is zero. */
+    void sendHeaders(Response response, long bodyBytes) throws InterruptedException {
         response.headers()
                 .set(HttpHeaderNames.DATE, Response.formatDate(System.currentTimeMillis()))
                 .set(HttpHeaderNames.CONTENT_LENGTH, response.length());
-        sendMessage(new DefaultHttpResponse(
-                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), response.headers()));
+        HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
+        HttpResponse message = bodyBytes == 0
+                ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status)
+                : new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
+        message.headers().set(response.headers());
+        sendMessage(message);
     }
 
-    /** Sends the first {@code length} bytes of the body as a transfer that began at {@code startNanos}, and ends the response. */
+    /** Sends the first {@code length} bytes of the body as a transfer that began at {@code startNanos}. */
     void sendBody(Response response, long length, long startNanos) throws IOException, InterruptedException {
         boolean hasPayload = response.status() < 300 && length > 0;
         boolean isShort = hasPayload && faults.hasAction(FaultAction.ShortRead.class);
@@ -78,15 +88,17 @@ final class ResponseWriter {
                     piece.setByte(index, piece.getByte(index) ^ 1);
                 }
                 sleepUntil(startNanos + latency.getTransferNanos(position + pieceBytes));
-                sendMessage(new DefaultHttpContent(piece.retain()));
+                piece.retain();
+                sendMessage(
+                        position + pieceBytes == length
+                                ? new DefaultLastHttpContent(piece)
+                                : new DefaultHttpContent(piece));
             } finally {
                 piece.release();
             }
         }
         if (isShort) {
             var _ = channel.close();
-        } else {
-            sendMessage(LastHttpContent.EMPTY_LAST_CONTENT);
         }
     }
 
