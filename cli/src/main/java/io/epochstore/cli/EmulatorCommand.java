@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import io.epochstore.emulator.Emulator;
 import io.epochstore.emulator.EmulatorOptions;
 import io.epochstore.emulator.control.LatencyProfile;
+import io.epochstore.harness.history.HistoryObjects;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -48,6 +49,12 @@ final class EmulatorCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Seed of latencies and fault selection.")
     private long seed;
 
+    @Option(
+            names = "--history",
+            paramLabel = "FILE",
+            description = "Serve the synthetic chunks of this history plan. Requires --memory.")
+    private @Nullable Path historyFile;
+
     private static final class StorageMode {
         @Option(names = "--data-directory", paramLabel = "DIRECTORY", description = "Where objects are stored.")
         private Path dataDirectory = Path.of("emulator-data");
@@ -71,6 +78,9 @@ final class EmulatorCommand implements Callable<Integer> {
                 storageMode.isInMemory ? EmulatorOptions.inMemory() : EmulatorOptions.onDisk(storageMode.dataDirectory);
         if (memoryLimitMegabytes != null) {
             options = options.withMemoryLimitBytes(LongMath.saturatedMultiply(memoryLimitMegabytes, BYTES_PER_MB));
+        }
+        if (historyFile != null) {
+            options = options.withVirtualObjects(HistoryObjects.createLoader(historyFile));
         }
         return options.withAddress(new InetSocketAddress(bindHost, port))
                 .withBuckets(buckets)
