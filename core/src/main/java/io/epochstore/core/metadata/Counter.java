@@ -9,7 +9,10 @@ public enum Counter {
     /** The sequence of the next garbage row. */
     GARBAGE_TAIL(3),
     /** The latest checkpointed commit time, in milliseconds. */
-    LAST_COMMIT_TIME(4);
+    LAST_COMMIT_TIME(4),
+    /** With {@link #PACK_HEAD_OFFSET}, the key below which there is no pack row. */
+    PACK_HEAD_EPOCH(5),
+    PACK_HEAD_OFFSET(6);
 
     private final int code;
 

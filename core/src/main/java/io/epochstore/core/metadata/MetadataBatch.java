@@ -9,10 +9,11 @@ import io.epochstore.core.table.Row;
 import io.epochstore.core.table.TableStore;
 import io.epochstore.core.table.TableView;
 import io.epochstore.core.table.WriteBatch;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 
-/** Changes to one version of the tables. Its reads see its own writes. Not thread-safe. */
+/** Changes to one version of the tables. Its reads see its own writes. Changes of packs and garbage may block. Not thread-safe. */
 public final class MetadataBatch extends MetadataView {
     private final WriteBatch changes;
 
@@ -109,21 +110,31 @@ public final class MetadataBatch extends MetadataView {
     }
 
     public void putPack(PackRow pack) {
-        changes.put(RowCodec.encodePack(pack));
+        Row row = RowCodec.encodePack(pack);
+        changes.put(row);
+        if (Arrays.compareUnsigned(row.getKey(), getPackHead()) < 0) {
+            putPackHead(pack.key());
+        }
     }
 
     public void deletePack(PackKey key) {
         changes.delete(RowCodec.encodePackKey(key));
+        putPackHead(scanPacks().findFirst().map(PackRow::key).orElse(key));
     }
 
-    /** Appends {@code key} to the garbage queue. May block. */
+    private void putPackHead(PackKey key) {
+        putCounter(Counter.PACK_HEAD_EPOCH, key.epoch());
+        putCounter(Counter.PACK_HEAD_OFFSET, key.offset());
+    }
+
+    /** Appends {@code key} to the garbage queue. */
     public void addGarbage(ChunkKey key, long sizeBytes, long markTimeMillis) {
         long sequence = getCounter(Counter.GARBAGE_TAIL);
         changes.put(RowCodec.encodeGarbage(new GarbageRow(sequence, key, sizeBytes, markTimeMillis)));
         putCounter(Counter.GARBAGE_TAIL, sequence + 1);
     }
 
-    /** Removes {@code collected} from the garbage queue, and moves its head to the first remaining row. May block. */
+    /** Removes {@code collected} from the garbage queue, and moves its head to the first remaining row. */
     public void removeGarbage(Collection<GarbageRow> collected) {
         collected.forEach(row -> changes.delete(Table.GARBAGE.encodeKey(row.sequence())));
         putCounter(

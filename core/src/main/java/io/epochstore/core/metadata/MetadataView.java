@@ -163,7 +163,12 @@ public sealed class MetadataView permits MetadataBatch {
 
     /** Scans all packs by epoch and offset, which is from the oldest to the newest. */
     public Stream<PackRow> scanPacks() {
-        return scanTable(Table.PACKS).map(codec::decodePack);
+        return rows.scan(getPackHead(), Table.PACKS.getEnd()).map(codec::decodePack);
+    }
+
+    /** Returns the row key at which a scan of packs starts, so that it skips the tombstones of older packs. */
+    byte[] getPackHead() {
+        return Table.PACKS.encodeKey(getCounter(Counter.PACK_HEAD_EPOCH), getCounter(Counter.PACK_HEAD_OFFSET));
     }
 
     /** Scans the garbage queue from its head. */
