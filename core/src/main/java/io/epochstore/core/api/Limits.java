@@ -5,6 +5,8 @@ public final class Limits {
     public static final int MAX_APPEND_BYTES = 16 << 20;
     public static final int MAX_NAME_BYTES = 255;
     public static final int MAX_PAGE_SIZE = 10_000;
+    public static final int MAX_BATCH_ITEMS = 65_536;
+    public static final int MAX_BATCH_BYTES = 32 << 20;
 
     /** How many of a writer's latest appends can be retried and return their original offsets. */
     public static final int MAX_UNACKNOWLEDGED_APPENDS = 1024;

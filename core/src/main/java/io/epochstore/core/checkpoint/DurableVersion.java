@@ -1,0 +1,6 @@
+package io.epochstore.core.checkpoint;
+
+import io.epochstore.core.journal.JournalState;
+
+/** One durable journal version with exactly its tables. Immutable. */
+public record DurableVersion(JournalState journal, MetadataView metadata) {}
