@@ -2,6 +2,7 @@ package io.epochstore.core.checkpoint;
 
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.metadata.MetadataBatch;
 
 /**
  * Exclusive access to the next version of the tables and the journal. Valid only inside the function that receives it.

@@ -1,0 +1,143 @@
+package io.epochstore.core.checkpoint;
+
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.segment.EpochContext;
+import io.epochstore.core.segment.LiveChunk;
+import io.epochstore.core.segment.OneShotTimer;
+import io.epochstore.runtime.Futures;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides when to checkpoint, and passes checkpoints to the publisher in log order. Confined to the epoch's executor.
+ *
+ * <p>Uploads overlap. A checkpoint that fails stops the epoch, which abandons all later ones; the successor marks their
+ * intents.
+ */
+public final class Checkpointer implements AutoCloseable {
+    private final EpochContext context;
+    private final CheckpointSettings settings;
+    private final CheckpointUploader uploader;
+    private final Publisher publisher;
+    private final Deque<LiveChunk> unstarted = new ArrayDeque<>();
+    private final Deque<CompletableFuture<UploadedCheckpoint>> uploads = new ArrayDeque<>();
+    private final Deque<Waiter> waiters = new ArrayDeque<>();
+    private final OneShotTimer timer;
+    private long unstartedBytes;
+    private int unpublishedCount;
+    private boolean closed;
+
+    // Positions in the sequence of log chunks passed to addChunk.
+    private long addedCount;
+    private long requestedCount;
+    private long publishedCount;
+
+    private record Waiter(long chunkCount, CompletableFuture<Void> published) {}
+
+    public Checkpointer(
+            EpochContext context,
+            CheckpointSettings settings,
+            VersionSet versions,
+            Publisher publisher,
+            MemoryBudget recoveryBudget) {
+        this.context = context;
+        this.settings = settings;
+        this.publisher = publisher;
+        this.uploader = new CheckpointUploader(context, versions, recoveryBudget, settings.segmentChunkBytes());
+        this.timer = new OneShotTimer(context.executor(), this::requestCheckpoint);
+    }
+
+    /** Takes note of the next live log chunk. */
+    public void addChunk(LiveChunk chunk) {
+        unstarted.addLast(chunk);
+        unstartedBytes += chunk.getHeader().sizeBytes();
+        addedCount++;
+        startDueCheckpoints();
+    }
+
+    /** Returns the size of the live log that no checkpoint covers yet. */
+    public long getUnstartedBytes() {
+        return unstartedBytes;
+    }
+
+    /** Checkpoints the whole live log without waiting for a threshold. */
+    public void requestCheckpoint() {
+        requestedCount = addedCount;
+        startDueCheckpoints();
+    }
+
+    /** Like {@link #requestCheckpoint()}, and returns a future that completes when that log is in the tables. Thread-safe. */
+    public CompletableFuture<Void> checkpointNow() {
+        var published = new CompletableFuture<Void>();
+        context.executor().execute(() -> {
+            requestCheckpoint();
+            waiters.addLast(new Waiter(addedCount, published));
+            completeWaiters();
+        });
+        return published;
+    }
+
+    /** Starts no more checkpoints. */
+    @Override
+    public void close() {
+        closed = true;
+        timer.cancel();
+    }
+
+    private void startDueCheckpoints() {
+        if (closed) {
+            return;
+        }
+        while (unpublishedCount < settings.maxConcurrency() && isDue()) {
+            timer.cancel();
+            List<LiveChunk> log = takePrefix();
+            unpublishedCount++;
+            uploads.addLast(context.getScheduler().fork("checkpoint", () -> uploader.upload(log)));
+            context.executeAfter(uploads.getLast(), _ -> publishUploaded());
+        }
+        if (!unstarted.isEmpty()) {
+            timer.startIfIdle(settings.maxDelay());
+        }
+    }
+
+    private boolean isDue() {
+        return unstartedBytes >= settings.logBytes()
+                || unstarted.size() >= settings.logChunks()
+                || requestedCount > addedCount - unstarted.size();
+    }
+
+    private List<LiveChunk> takePrefix() {
+        List<LiveChunk> prefix = new ArrayList<>();
+        long sizeBytes = 0;
+        do {
+            prefix.add(unstarted.removeFirst());
+            sizeBytes += prefix.getLast().getHeader().sizeBytes();
+        } while (!unstarted.isEmpty()
+                && sizeBytes + unstarted.getFirst().getHeader().sizeBytes() <= settings.logBytes());
+        unstartedBytes -= sizeBytes;
+        return prefix;
+    }
+
+    private void publishUploaded() {
+        while (!uploads.isEmpty()
+                && uploads.getFirst().isDone()
+                && !uploads.getFirst().isCompletedExceptionally()) {
+            UploadedCheckpoint checkpoint = Futures.getCompleted(uploads.removeFirst());
+            context.executeAfter(publisher.submitCheckpoint(checkpoint), _ -> {
+                unpublishedCount--;
+                publishedCount += checkpoint.log().size();
+                completeWaiters();
+                startDueCheckpoints();
+            });
+        }
+    }
+
+    private void completeWaiters() {
+        while (!waiters.isEmpty() && waiters.getFirst().chunkCount() <= publishedCount) {
+            waiters.removeFirst().published().complete(null);
+        }
+    }
+}

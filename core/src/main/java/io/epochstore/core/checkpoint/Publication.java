@@ -1,0 +1,87 @@
+package io.epochstore.core.checkpoint;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.core.journal.JournalEdit;
+import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.metadata.ExtentRow;
+import io.epochstore.core.metadata.MetadataBatch;
+import io.epochstore.core.metadata.MetadataView;
+import io.epochstore.core.segment.LiveChunk;
+import io.epochstore.core.segment.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The row changes and journal edits that one journal record publishes. Confined to the publisher's task. */
+final class Publication implements Transaction {
+    private final VersionSet versions;
+    private final MetadataView base;
+    private final MetadataBatch rows;
+    private final List<JournalEdit> edits = new ArrayList<>();
+
+    Publication(VersionSet versions) {
+        this.versions = versions;
+        this.base = versions.getCurrent().metadata();
+        this.rows = base.newBatch();
+    }
+
+    /** Adds consecutive checkpoints, of which the first starts at the start of the live log. */
+    void addCheckpoints(List<UploadedCheckpoint> checkpoints) {
+        List<LiveChunk> log = new ArrayList<>();
+        for (UploadedCheckpoint checkpoint : checkpoints) {
+            log.addAll(checkpoint.log());
+            checkpoint.extents().forEach(rows::putExtent);
+            checkpoint.packs().forEach(rows::putPack);
+            checkpoint.extents().stream().map(ExtentRow::chunk).distinct().forEach(this::publishIntent);
+        }
+        LogKey first = log.getFirst().getHeader().key();
+        checkState(
+                first.equals(getLogStart()), "checkpoint starts at %s, but the live log at %s", first, getLogStart());
+        new Snapshot(base, log).writeChangedRows(rows);
+        LogKey last = log.getLast().getHeader().key();
+        edits.add(new JournalEdit.AdvanceLog(last.epoch(), last.offset() + 1, LiveChunk.sumSizeBytes(log)));
+    }
+
+    private LogKey getLogStart() {
+        JournalState journal = journal();
+        return journal.inheritedLog().stream()
+                .flatMap(range -> range.streamKeys(journal.containerId()))
+                .findFirst()
+                .orElse(new LogKey(journal.containerId(), journal.epoch(), journal.logStart()));
+    }
+
+    void addEdits(List<JournalEdit> newEdits) {
+        edits.addAll(newEdits);
+    }
+
+    List<JournalEdit> getEdits() {
+        return edits;
+    }
+
+    @Override
+    public MetadataBatch rows() {
+        return rows;
+    }
+
+    @Override
+    public JournalState journal() {
+        return versions.getCurrent().journal();
+    }
+
+    @Override
+    public void publishIntent(ChunkKey key) {
+        edits.add(new JournalEdit.PublishIntent(key));
+    }
+
+    @Override
+    public void abandonIntent(ChunkKey key) {
+        edits.add(new JournalEdit.AbandonIntent(key));
+    }
+
+    @Override
+    public void removeGarbage(ChunkKey firstKey, long count) {
+        edits.add(new JournalEdit.RemoveGarbage(firstKey, count));
+    }
+}

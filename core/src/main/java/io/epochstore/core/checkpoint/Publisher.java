@@ -1,0 +1,180 @@
+package io.epochstore.core.checkpoint;
+
+import io.epochstore.core.journal.JournalEdit;
+import io.epochstore.core.layout.TableChunkDescriptor;
+import io.epochstore.core.layout.TableKey;
+import io.epochstore.core.metadata.MetadataBatch;
+import io.epochstore.core.segment.EpochContext;
+import io.epochstore.core.segment.OneShotTimer;
+import io.epochstore.core.table.MergePlan;
+import io.epochstore.core.table.TableStore;
+import io.epochstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only writer of the tables. Confined to the epoch's executor; each publication runs as a task.
+ *
+ * <p>A publication applies the waiting checkpoints and then the waiting transactions, writes one table chunk, and
+ * commits one journal record. Table merges are published between publications, so the tables that a publication reads
+ * cannot be collected while it runs.
+ */
+public final class Publisher implements AutoCloseable {
+    private final EpochContext context;
+    private final TableStore tableStore;
+    private final VersionSet versions;
+    private final Duration maxDelay;
+    private final OneShotTimer timer;
+    private Batch waiting = new Batch();
+    private boolean publishing;
+    private boolean merging;
+    private @Nullable MergeResult unpublishedMerge;
+    private boolean closed;
+
+    /** A table key whose intent the previous publication recorded, which saves one journal record for each. */
+    private @Nullable TableKey reservedTableKey;
+
+    /** The input of one publication. */
+    private static final class Batch {
+        final List<UploadedCheckpoint> checkpoints = new ArrayList<>();
+        final List<Consumer<Transaction>> transactions = new ArrayList<>();
+        final CompletableFuture<Void> durable = new CompletableFuture<>();
+        boolean due;
+    }
+
+    private record MergeResult(List<TableKey> inputs, List<JournalEdit> edits) {}
+
+    public Publisher(EpochContext context, TableStore tableStore, VersionSet versions, Duration maxDelay) {
+        this.context = context;
+        this.tableStore = tableStore;
+        this.versions = versions;
+        this.maxDelay = maxDelay;
+        this.timer = new OneShotTimer(context.executor(), this::publishNow);
+    }
+
+    /** See {@link MaintenanceHost#submit}. Thread-safe. */
+    public <T> CompletableFuture<T> submitTransaction(Urgency urgency, Function<Transaction, T> body) {
+        var result = new CompletableFuture<T>();
+        context.executor().execute(() -> {
+            CompletableFuture<Void> durable = waiting.durable;
+            waiting.transactions.add(transaction -> {
+                T value = body.apply(transaction);
+                Futures.addListener(durable, () -> result.complete(value));
+            });
+            if (urgency == Urgency.IMMEDIATE) {
+                publishNow();
+            } else if (!closed) {
+                timer.startIfIdle(maxDelay);
+            }
+        });
+        return result;
+    }
+
+    CompletableFuture<Void> submitCheckpoint(UploadedCheckpoint checkpoint) {
+        Batch batch = waiting;
+        batch.checkpoints.add(checkpoint);
+        publishNow();
+        return batch.durable;
+    }
+
+    /** Publishes whatever waits, and starts a table merge if one is due. */
+    public void publishNow() {
+        waiting.due = !waiting.checkpoints.isEmpty() || !waiting.transactions.isEmpty();
+        startDueWork();
+    }
+
+    /** Starts no more publications or merges. */
+    @Override
+    public void close() {
+        closed = true;
+        timer.cancel();
+    }
+
+    private void startDueWork() {
+        if (closed) {
+            return;
+        }
+        List<TableChunkDescriptor> tables = versions.getCurrent().journal().tables();
+        if (!merging) {
+            tableStore.planMerge(tables).ifPresent(this::startMerge);
+        }
+        // While level 0 is full, only the merge that relieves it is published.
+        boolean takesBatch = waiting.due && !tableStore.isLevel0Full(tables);
+        if (publishing || (!takesBatch && unpublishedMerge == null)) {
+            return;
+        }
+        Batch batch = takesBatch ? takeWaiting() : new Batch();
+        MergeResult merge = unpublishedMerge;
+        unpublishedMerge = null;
+        publishing = true;
+        context.executeAfter(context.getScheduler().forkAction("publish", () -> publish(batch, merge)), _ -> {
+            publishing = false;
+            merging &= merge == null;
+            batch.durable.complete(null);
+            startDueWork();
+        });
+    }
+
+    private Batch takeWaiting() {
+        timer.cancel();
+        Batch batch = waiting;
+        waiting = new Batch();
+        return batch;
+    }
+
+    private void publish(Batch batch, @Nullable MergeResult merge) {
+        var publication = new Publication(versions);
+        if (merge != null) {
+            publication.addEdits(merge.edits());
+        }
+        if (!batch.checkpoints.isEmpty()) {
+            publication.addCheckpoints(batch.checkpoints);
+        }
+        batch.transactions.forEach(transaction -> transaction.accept(publication));
+        if (!publication.rows().isEmpty()) {
+            publication.addEdits(flushRows(publication.rows()));
+        }
+        versions.commitEdits(publication.getEdits());
+        if (merge != null) {
+            tableStore.evictChunks(merge.inputs());
+        }
+    }
+
+    private List<JournalEdit> flushRows(MetadataBatch rows) {
+        TableKey key = reservedTableKey;
+        if (key == null) {
+            key = versions.allocateTableKey();
+            versions.commitIntents(List.of(key));
+        }
+        TableChunkDescriptor chunk = tableStore.flush(rows.getChanges(), key);
+        reservedTableKey = versions.allocateTableKey();
+        return List.of(
+                new JournalEdit.ReplaceTables(List.of(), List.of(chunk)), new JournalEdit.AddIntent(reservedTableKey));
+    }
+
+    private void startMerge(MergePlan plan) {
+        merging = true;
+        context.startTask("merge-tables", () -> mergeTables(plan), result -> {
+            unpublishedMerge = result;
+            startDueWork();
+        });
+    }
+
+    private MergeResult mergeTables(MergePlan plan) {
+        List<TableKey> keys = Stream.generate(versions::allocateTableKey)
+                .limit(plan.maxOutputCount())
+                .toList();
+        versions.commitIntents(keys);
+        List<TableChunkDescriptor> outputs = tableStore.merge(plan, keys);
+        List<JournalEdit> edits = new ArrayList<>();
+        edits.add(new JournalEdit.ReplaceTables(plan.getInputKeys(), outputs));
+        keys.subList(outputs.size(), keys.size()).forEach(unused -> edits.add(new JournalEdit.AbandonIntent(unused)));
+        return new MergeResult(plan.getInputKeys(), edits);
+    }
+}

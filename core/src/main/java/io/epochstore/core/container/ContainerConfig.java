@@ -1,0 +1,59 @@
+package io.epochstore.core.container;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.checkpoint.CheckpointSettings;
+import io.epochstore.core.layout.Format;
+import io.epochstore.core.read.ReadSettings;
+import io.epochstore.core.segment.CommitSettings;
+import io.epochstore.core.table.TableSettings;
+
+/**
+ * Every threshold of a node's containers. None affects the stored format, so owners may differ.
+ *
+ * @param journalRecordsPerEpoch the journal length at which an owner hands the container to itself
+ */
+public record ContainerConfig(
+        MemorySettings memory,
+        CommitSettings commit,
+        CheckpointSettings checkpoint,
+        TableSettings table,
+        ReadSettings read,
+        int journalRecordsPerEpoch) {
+    /** Leaves room for the records that are written while the handoff is prepared. */
+    private static final int MAX_JOURNAL_RECORDS_PER_EPOCH = Format.MAX_JOURNAL_RECORDS - 96;
+
+    public static final ContainerConfig DEFAULT = new ContainerConfig(
+            MemorySettings.DEFAULT,
+            CommitSettings.DEFAULT,
+            CheckpointSettings.DEFAULT,
+            TableSettings.DEFAULT,
+            ReadSettings.DEFAULT,
+            MAX_JOURNAL_RECORDS_PER_EPOCH);
+
+    public ContainerConfig {
+        checkArgument(
+                Format.SNAPSHOT_INTERVAL <= journalRecordsPerEpoch
+                        && journalRecordsPerEpoch <= MAX_JOURNAL_RECORDS_PER_EPOCH,
+                "journalRecordsPerEpoch %s is outside %s to %s",
+                journalRecordsPerEpoch,
+                Format.SNAPSHOT_INTERVAL,
+                MAX_JOURNAL_RECORDS_PER_EPOCH);
+    }
+
+    public ContainerConfig withMemory(MemorySettings newMemory) {
+        return new ContainerConfig(newMemory, commit, checkpoint, table, read, journalRecordsPerEpoch);
+    }
+
+    public ContainerConfig withCommit(CommitSettings newCommit) {
+        return new ContainerConfig(memory, newCommit, checkpoint, table, read, journalRecordsPerEpoch);
+    }
+
+    public ContainerConfig withCheckpoint(CheckpointSettings newCheckpoint) {
+        return new ContainerConfig(memory, commit, newCheckpoint, table, read, journalRecordsPerEpoch);
+    }
+
+    public ContainerConfig withJournalRecordsPerEpoch(int newJournalRecordsPerEpoch) {
+        return new ContainerConfig(memory, commit, checkpoint, table, read, newJournalRecordsPerEpoch);
+    }
+}

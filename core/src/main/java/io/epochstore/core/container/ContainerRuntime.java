@@ -1,0 +1,69 @@
+package io.epochstore.core.container;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerFactory;
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.table.BlockCache;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Environment;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.concurrent.CompletableFuture;
+
+/** The entry point of the module: owns a node's budgets and block cache, and creates its containers. */
+public final class ContainerRuntime implements ContainerFactory {
+    private final NodeResources node;
+    private final int containerCount;
+
+    /**
+     * Creates a runtime. Makes no request.
+     *
+     * @param store makes one attempt per request; each container adds retries that end when it stops
+     */
+    public ContainerRuntime(
+            Environment environment,
+            ObjectStore store,
+            ByteBufAllocator allocator,
+            ClusterRecord cluster,
+            String nodeId,
+            ContainerConfig config) {
+        MemorySettings memory = config.memory();
+        this.containerCount = cluster.containerCount();
+        this.node = new NodeResources(
+                environment,
+                store,
+                allocator,
+                cluster.clusterId(),
+                nodeId,
+                config,
+                new AppendMemory(memory.appendBytes(), environment.clock()),
+                new MemoryBudget(memory.recoveryBytes()),
+                new MemoryBudget(memory.readBytes()),
+                new MemoryBudget(memory.compactionBytes()),
+                new BlockCache(memory.blockCacheBytes()));
+    }
+
+    @Override
+    public Container createContainer(int containerId) {
+        checkArgument(
+                0 <= containerId && containerId < containerCount,
+                "containerId %s is outside 0 to %s",
+                containerId,
+                containerCount - 1);
+        return new SegmentContainer(node, containerId);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch) {
+        var store = new ContainerStore(node.store(), node.clusterId(), containerId);
+        return node.environment().scheduler().fork("probe-epoch", () -> store.isSuperseded(epoch));
+    }
+
+    @Override
+    public MemoryBudget getAppendBudget() {
+        return node.appendMemory().getBudget();
+    }
+}

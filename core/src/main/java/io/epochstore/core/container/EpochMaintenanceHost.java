@@ -1,0 +1,87 @@
+package io.epochstore.core.container;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.checkpoint.Checkpointer;
+import io.epochstore.core.checkpoint.DurableVersion;
+import io.epochstore.core.checkpoint.MaintenanceHost;
+import io.epochstore.core.checkpoint.Publisher;
+import io.epochstore.core.checkpoint.SegmentOffset;
+import io.epochstore.core.checkpoint.Transaction;
+import io.epochstore.core.checkpoint.Urgency;
+import io.epochstore.core.checkpoint.VersionSet;
+import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.core.segment.Command;
+import io.epochstore.core.segment.EpochContext;
+import io.epochstore.core.segment.SegmentCommand;
+import io.epochstore.runtime.Futures;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Gives background work access to the checkpoints, tables and log of one epoch. */
+record EpochMaintenanceHost(
+        EpochContext context,
+        VersionSet versions,
+        Publisher publisher,
+        Checkpointer checkpointer,
+        Consumer<Command<?>> submitCommand)
+        implements MaintenanceHost {
+    /** Background work waits above this many pending intents. Checkpoints and table merges never wait. */
+    private static final int MAX_PENDING_INTENTS = 1024;
+
+    @Override
+    public DurableVersion getDurableVersion() {
+        return versions.getCurrent();
+    }
+
+    @Override
+    public <T> T readDurable(Function<DurableVersion, T> query) {
+        return context.readLatest(versions::getCurrent, query);
+    }
+
+    @Override
+    public CompletableFuture<Void> whenSuperseded(DurableVersion version) {
+        return versions.whenSuperseded(version);
+    }
+
+    @Override
+    public List<SegmentChunkKey> acquireSegmentIntents(List<SegmentOffset> starts) {
+        checkArgument(
+                starts.size() <= MAX_PENDING_INTENTS,
+                "%s intents exceed the limit of %s",
+                starts.size(),
+                MAX_PENDING_INTENTS);
+        for (var version = getDurableVersion();
+                version.journal().intents().size() > MAX_PENDING_INTENTS;
+                version = getDurableVersion()) {
+            context.getScheduler().await(whenSuperseded(version));
+        }
+        List<SegmentChunkKey> keys =
+                starts.stream().map(versions::allocateSegmentChunkKey).toList();
+        versions.commitIntents(keys);
+        return keys;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> submit(Urgency urgency, Function<Transaction, T> body) {
+        return publisher.submitTransaction(urgency, body);
+    }
+
+    /** A refused truncation is not an error: retention computes it again in its next pass. */
+    @Override
+    public CompletableFuture<Void> truncateForRetention(long segmentId, long offset, RetentionPolicy expectedPolicy) {
+        var answered = new CompletableFuture<Void>();
+        SegmentCommand command = SegmentCommand.forRetentionTruncate(segmentId, offset, expectedPolicy);
+        Futures.addListener(command.getFuture(), () -> answered.complete(null));
+        submitCommand.accept(command);
+        return answered;
+    }
+
+    @Override
+    public void checkpointNow() {
+        context.getScheduler().await(checkpointer.checkpointNow());
+    }
+}

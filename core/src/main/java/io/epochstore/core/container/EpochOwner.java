@@ -1,0 +1,173 @@
+package io.epochstore.core.container;
+
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.checkpoint.Checkpointer;
+import io.epochstore.core.checkpoint.Publisher;
+import io.epochstore.core.checkpoint.VersionSet;
+import io.epochstore.core.segment.Command;
+import io.epochstore.core.segment.CommandProcessor;
+import io.epochstore.core.segment.CommitListener;
+import io.epochstore.core.segment.CommittedState;
+import io.epochstore.core.segment.EpochContext;
+import io.epochstore.core.segment.LiveChunk;
+import io.epochstore.core.segment.MemoryAccount;
+import io.epochstore.core.segment.OwnershipConfirmer;
+import io.epochstore.core.segment.SegmentQueries;
+import io.epochstore.core.segment.SegmentSource;
+import io.epochstore.core.segment.TailRegistry;
+import io.epochstore.core.takeover.RecoveredState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Connects the parts that serve one claimed epoch. Confined to the container's executor, except where stated. */
+final class EpochOwner implements CommitListener {
+    private final EpochContext context;
+    private final AppendMemory appendMemory;
+    private final LoadCounters load;
+    private final int journalRecordsPerEpoch;
+    private final CommittedState state;
+    private final CommandProcessor commands;
+    private final SegmentQueries queries;
+    private final TailRegistry tails;
+    private final VersionSet versions;
+    private final Publisher publisher;
+    private final Checkpointer checkpointer;
+    private final BackgroundWork background;
+    private final Runnable pressureListener;
+    private final CompletableFuture<Void> journalFull = new CompletableFuture<>();
+    private boolean processingScheduled;
+
+    EpochOwner(
+            NodeResources node,
+            EpochScope scope,
+            EpochContext context,
+            RecoveredState recovered,
+            MemoryAccount account,
+            LoadCounters load,
+            Consumer<Command<?>> submitCommand,
+            boolean retentionPaused) {
+        ContainerConfig config = node.config();
+        this.context = context;
+        this.load = load;
+        appendMemory = node.appendMemory();
+        journalRecordsPerEpoch = config.journalRecordsPerEpoch();
+        state = new CommittedState(context, account, scope.openTables(recovered.journal()), recovered.liveLog());
+        var confirmer = new OwnershipConfirmer(context);
+        var source = new SegmentSource(context, state, node.readBudget(), config.read(), load.readBytes());
+        commands = new CommandProcessor(context, config.commit(), state, account, confirmer, this);
+        queries = new SegmentQueries(context, state, confirmer, source);
+        tails = new TailRegistry(context, state, confirmer, source);
+        versions = new VersionSet(context, scope.getTableStore(), state, recovered.journal(), this::onNewVersion);
+        publisher = new Publisher(
+                context, scope.getTableStore(), versions, config.checkpoint().maxDelay());
+        checkpointer = new Checkpointer(context, config.checkpoint(), versions, publisher, node.recoveryBudget());
+        background = new BackgroundWork(
+                node,
+                context,
+                new EpochMaintenanceHost(context, versions, publisher, checkpointer, submitCommand),
+                retentionPaused);
+        pressureListener = () -> context.executor().execute(this::checkpointUnderPressure);
+    }
+
+    /** Starts background work. The inherited log is checkpointed at once, so that frequent moves cannot accumulate it. */
+    void start() {
+        appendMemory.addPressureListener(pressureListener);
+        state.getSnapshot().log().forEach(checkpointer::addChunk);
+        checkpointer.requestCheckpoint();
+        publisher.publishNow();
+        background.start();
+    }
+
+    void submitCommand(Command<?> command) {
+        commands.enqueue(command);
+        // Commands that are already in the executor's queue join this one's row load and log chunk.
+        if (!processingScheduled) {
+            processingScheduled = true;
+            context.executor().execute(() -> {
+                processingScheduled = false;
+                commands.processQueue();
+            });
+        }
+    }
+
+    <T> CompletableFuture<T> startQuery(Function<SegmentQueries, T> query) {
+        return context.translateFailures(context.getScheduler().fork("query", () -> query.apply(queries)));
+    }
+
+    CompletableFuture<Void> startMaintenance(Consumer<BackgroundWork> action) {
+        return context.translateFailures(context.getScheduler().forkAction("admin", () -> action.accept(background)));
+    }
+
+    TailRegistry getTails() {
+        return tails;
+    }
+
+    CompletableFuture<Void> whenJournalFull() {
+        return journalFull;
+    }
+
+    /** Returns the first journal and log slots that are not known to be committed. Thread-safe. */
+    TakeoverHint getPosition() {
+        return new TakeoverHint(
+                context.epoch(), versions.getCurrent().journal().offset() + 1, commands.getCommittedOffset());
+    }
+
+    /** Returns the backlog from memory. Thread-safe. */
+    ContainerStatus.Backlog getBacklog() {
+        return background.getBacklog(
+                state.getSnapshot().log(), versions.getCurrent().journal());
+    }
+
+    @Override
+    public void onCommitted(LiveChunk chunk) {
+        tails.onCommitted(chunk);
+        load.recordCommit(chunk.getHeader());
+        checkpointer.addChunk(chunk);
+        checkpointUnderPressure();
+        commands.processQueue();
+    }
+
+    @Override
+    public void onLiveLogFull() {
+        checkpointer.requestCheckpoint();
+    }
+
+    /** Stops applying commands and starting checkpoints, and returns the commands that were not applied. */
+    List<Command<?>> stopAccepting() {
+        checkpointer.close();
+        publisher.close();
+        return commands.takeUnapplied();
+    }
+
+    /** See {@link CommandProcessor#drain}. */
+    CompletableFuture<Void> drainLog(ContainerException refusal) {
+        return commands.drain(refusal);
+    }
+
+    /** Fails all commands and subscriptions, and releases the epoch's memory. The caller cancels its tasks. */
+    void close(ContainerException refusal) {
+        appendMemory.removePressureListener(pressureListener);
+        checkpointer.close();
+        publisher.close();
+        commands.close(refusal);
+        state.close();
+        tails.close(refusal);
+    }
+
+    private void onNewVersion() {
+        commands.processQueue();
+        if (versions.getCurrent().journal().offset() >= journalRecordsPerEpoch) {
+            journalFull.complete(null);
+        }
+    }
+
+    private void checkpointUnderPressure() {
+        if (appendMemory.checkPressure(checkpointer.getUnstartedBytes())) {
+            checkpointer.requestCheckpoint();
+        }
+    }
+}

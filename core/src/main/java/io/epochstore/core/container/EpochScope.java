@@ -1,0 +1,122 @@
+package io.epochstore.core.container;
+
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.metadata.Counter;
+import io.epochstore.core.metadata.MetadataView;
+import io.epochstore.core.table.TableStore;
+import io.epochstore.core.takeover.RecoveredState;
+import io.epochstore.core.takeover.Takeover;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.TaskScope;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The tasks and store access of one epoch, from its prefetch to its end, and the takeover that claims it. Confined to
+ * the container's executor.
+ */
+final class EpochScope {
+    /** Bounds the warm-up, so that its cost does not depend on the number of segments or writers. */
+    private static final int WARM_UP_ROW_COUNT = 4096;
+
+    private final String nodeId;
+    private final TaskScope tasks;
+    private final Environment environment;
+    private final ScopedObjectStore requests;
+    private final ContainerStore store;
+    private final TableStore tableStore;
+    private final Takeover takeover;
+    private CompletableFuture<?> latestTakeoverStep = CompletableFuture.completedFuture(null);
+
+    record Claim(RecoveredState state, ContainerStatus.TakeoverCost cost) {}
+
+    EpochScope(NodeResources node, int containerId) {
+        nodeId = node.nodeId();
+        tasks = new TaskScope(node.environment().scheduler());
+        environment = node.environment().withScheduler(tasks);
+        requests = new ScopedObjectStore(node.store(), tasks);
+        store = new ContainerStore(
+                new RetryingObjectStore(requests, environment, RetryPolicy.UNLIMITED), node.clusterId(), containerId);
+        tableStore =
+                new TableStore(store, tasks, node.blockCache(), node.config().table());
+        takeover = new Takeover(store, environment);
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    ContainerStore getStore() {
+        return store;
+    }
+
+    TableStore getTableStore() {
+        return tableStore;
+    }
+
+    MetadataView openTables(JournalState journal) {
+        return new MetadataView(store.containerId(), tableStore.openView(journal.tables()));
+    }
+
+    CompletableFuture<Void> prefetch(TakeoverHint hint) {
+        return forkTakeoverStep("prefetch", () -> takeover.recoverReadOnly(hint))
+                .thenCompose(found -> found.map(state -> warmUpTables(openTables(state.journal())))
+                        .orElseGet(() -> CompletableFuture.completedFuture(null)));
+    }
+
+    CompletableFuture<Claim> claim(TakeoverHint hint) {
+        long startNanos = environment.clock().nanoTime();
+        long earlierRequestCount = requests.getRequestCount();
+        return forkTakeoverStep("takeover", () -> {
+            RecoveredState state = takeover.claim(nodeId, hint);
+            return new Claim(
+                    state,
+                    new ContainerStatus.TakeoverCost(
+                            Duration.ofNanos(environment.clock().nanoTime() - startNanos),
+                            requests.getRequestCount() - earlierRequestCount,
+                            requests.getListRequestCount()));
+        });
+    }
+
+    /** Seals the preceding epoch, which this container instance owned until {@code position}. */
+    CompletableFuture<Void> sealPreviousEpoch(TakeoverHint position) {
+        return tasks.forkAction("seal-epoch", () -> Takeover.sealOwnEpoch(store, tasks, position));
+    }
+
+    /** Loads the table blocks that the first appends will need into the block cache. */
+    CompletableFuture<Void> warmUpTables(MetadataView tables) {
+        return CompletableFuture.allOf(
+                tasks.fork("warm-up", () -> tables.getCounter(Counter.NEXT_SERIAL)),
+                tasks.fork(
+                        "warm-up",
+                        () -> tables.scanSegments(0).limit(WARM_UP_ROW_COUNT).count()),
+                tasks.fork(
+                        "warm-up",
+                        () -> tables.scanAllWriters(new WriterKey(0, new UUID(0, 0)))
+                                .limit(WARM_UP_ROW_COUNT)
+                                .count()));
+    }
+
+    void cancel() {
+        tasks.cancel();
+    }
+
+    /** Runs {@code step} after the previous one, because a {@link Takeover} serves one task at a time. */
+    private <T> CompletableFuture<T> forkTakeoverStep(String name, Supplier<T> step) {
+        CompletableFuture<?> previous = latestTakeoverStep;
+        CompletableFuture<T> result = tasks.fork(name, () -> {
+            tasks.awaitCompletion(previous);
+            return step.get();
+        });
+        latestTakeoverStep = result;
+        return result;
+    }
+}

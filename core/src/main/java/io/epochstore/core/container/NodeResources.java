@@ -1,0 +1,26 @@
+package io.epochstore.core.container;
+
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.table.BlockCache;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Environment;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.UUID;
+
+/**
+ * What the containers of one node share. Thread-safe.
+ *
+ * @param store makes one attempt per request
+ */
+record NodeResources(
+        Environment environment,
+        ObjectStore store,
+        ByteBufAllocator allocator,
+        UUID clusterId,
+        String nodeId,
+        ContainerConfig config,
+        AppendMemory appendMemory,
+        MemoryBudget recoveryBudget,
+        MemoryBudget readBudget,
+        MemoryBudget compactionBudget,
+        BlockCache blockCache) {}

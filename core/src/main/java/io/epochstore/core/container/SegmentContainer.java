@@ -1,0 +1,180 @@
+package io.epochstore.core.container;
+
+import io.epochstore.core.api.Append;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.OpenedWriter;
+import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.RangeRead;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.api.TailListener;
+import io.epochstore.core.api.TailSession;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.api.Termination;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.segment.AppendCommand;
+import io.epochstore.core.segment.Command;
+import io.epochstore.core.segment.CreateCommand;
+import io.epochstore.core.segment.OpenWritersCommand;
+import io.epochstore.core.segment.SegmentCommand;
+import io.epochstore.core.segment.SegmentQueries;
+import io.epochstore.core.segment.TailSubscriber;
+import io.epochstore.runtime.Futures;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Translates each call of the API into a command, a query or a lifecycle transition. */
+final class SegmentContainer implements Container {
+    private final ContainerLifecycle lifecycle;
+
+    SegmentContainer(NodeResources node, int containerId) {
+        lifecycle = new ContainerLifecycle(node, containerId);
+    }
+
+    @Override
+    public CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention, long creationToken) {
+        return submitCommand(new CreateCommand(name, retention, creationToken));
+    }
+
+    @Override
+    public CompletableFuture<List<Outcome<OpenedWriter>>> openWriters(List<WriterKey> writers) {
+        return submitCommand(new OpenWritersCommand(writers));
+    }
+
+    @Override
+    public CompletableFuture<List<Outcome<Long>>> append(List<Append> appends, Runnable releasePayloads) {
+        return submitCommand(new AppendCommand(appends, releasePayloads));
+    }
+
+    @Override
+    public CompletableFuture<SegmentInfo> sealSegment(long segmentId) {
+        return submitCommand(SegmentCommand.forSeal(segmentId));
+    }
+
+    @Override
+    public CompletableFuture<SegmentInfo> truncateSegment(long segmentId, long offset) {
+        return submitCommand(SegmentCommand.forTruncate(segmentId, offset));
+    }
+
+    @Override
+    public CompletableFuture<SegmentInfo> setRetention(long segmentId, RetentionPolicy retention) {
+        return submitCommand(SegmentCommand.forSetRetention(segmentId, retention));
+    }
+
+    @Override
+    public CompletableFuture<SegmentInfo> deleteSegment(long segmentId) {
+        return submitCommand(SegmentCommand.forDelete(segmentId));
+    }
+
+    @Override
+    public CompletableFuture<SegmentInfo> getSegmentInfo(long segmentId) {
+        return submitQuery(queries -> queries.getSegmentInfo(segmentId));
+    }
+
+    @Override
+    public CompletableFuture<SegmentInfo> getSegmentInfo(String name) {
+        return submitQuery(queries -> queries.getSegmentInfo(name));
+    }
+
+    @Override
+    public CompletableFuture<List<SegmentInfo>> listSegments(String prefix, String afterName, int limit) {
+        return submitQuery(queries -> queries.listSegments(prefix, afterName, limit));
+    }
+
+    @Override
+    public CompletableFuture<Long> findOffset(long segmentId, long timeMillis) {
+        return submitQuery(queries -> queries.findOffset(segmentId, timeMillis));
+    }
+
+    @Override
+    public CompletableFuture<RangeRead> openRead(long segmentId, long offset, long maxLength) {
+        return submitQuery(queries -> queries.openRead(segmentId, offset, maxLength));
+    }
+
+    @Override
+    public TailSession openTailSession(TailListener listener) {
+        return new ContainerTailSession(lifecycle, new TailSubscriber(listener));
+    }
+
+    @Override
+    public CompletableFuture<Void> prefetch(TakeoverHint hint) {
+        return lifecycle.prefetch(hint);
+    }
+
+    @Override
+    public CompletableFuture<ContainerStatus> open(TakeoverHint hint) {
+        return lifecycle.open(hint);
+    }
+
+    @Override
+    public CompletableFuture<TakeoverHint> handOff() {
+        return lifecycle.handOff();
+    }
+
+    @Override
+    public void close() {
+        lifecycle.close();
+    }
+
+    @Override
+    public CompletableFuture<Termination> getTermination() {
+        return lifecycle.getTermination();
+    }
+
+    @Override
+    public ContainerStatus getStatus() {
+        return lifecycle.getStatus();
+    }
+
+    @Override
+    public CompletableFuture<Void> checkpointNow() {
+        return submitMaintenance(BackgroundWork::checkpointNow);
+    }
+
+    @Override
+    public CompletableFuture<Void> compactNow() {
+        return submitMaintenance(BackgroundWork::compactNow);
+    }
+
+    @Override
+    public CompletableFuture<Void> collectNow() {
+        return submitMaintenance(BackgroundWork::collectNow);
+    }
+
+    @Override
+    public CompletableFuture<Void> auditNow(long minimumEpoch) {
+        return submitMaintenance(background -> background.auditNow(minimumEpoch));
+    }
+
+    @Override
+    public CompletableFuture<Void> setRetentionPaused(boolean paused) {
+        return submitRequest(owner -> {
+            lifecycle.setRetentionPaused(paused);
+            return owner.startMaintenance(background -> background.setRetentionPaused(paused));
+        });
+    }
+
+    private <T> CompletableFuture<T> submitCommand(Command<T> command) {
+        lifecycle.submitCommand(command);
+        return command.getFuture();
+    }
+
+    private <T> CompletableFuture<T> submitQuery(Function<SegmentQueries, T> query) {
+        return submitRequest(owner -> owner.startQuery(query));
+    }
+
+    private CompletableFuture<Void> submitMaintenance(Consumer<BackgroundWork> action) {
+        return submitRequest(owner -> owner.startMaintenance(action));
+    }
+
+    private <T> CompletableFuture<T> submitRequest(Function<EpochOwner, CompletableFuture<T>> start) {
+        var result = new CompletableFuture<T>();
+        lifecycle.submitRequest(
+                owner -> Futures.addCallback(start.apply(owner), result::complete, result::completeExceptionally),
+                result::completeExceptionally);
+        return result;
+    }
+}

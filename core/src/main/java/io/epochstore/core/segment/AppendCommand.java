@@ -1,0 +1,112 @@
+package io.epochstore.core.segment;
+
+import io.epochstore.core.api.Append;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.layout.Checksums;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A batch of appends, each with its own outcome. */
+public final class AppendCommand extends Command<List<Outcome<Long>>> {
+    private final List<Append> appends;
+    private final Map<Integer, Outcome<Long>> invalidByIndex = new HashMap<>();
+    private final List<RowCache.Entry<Long, SegmentState>> segments;
+    private final List<RowCache.Entry<WriterKey, WriterState>> writers;
+    private @Nullable Runnable payloadReleaser;
+
+    public AppendCommand(List<Append> appends, Runnable payloadReleaser) {
+        this.appends = List.copyOf(appends);
+        this.segments = new ArrayList<>(appends.size());
+        this.writers = new ArrayList<>(appends.size());
+        this.payloadReleaser = payloadReleaser;
+    }
+
+    /** Runs on the thread that received the payloads, while they are still in its processor's cache. */
+    @Override
+    long validate() {
+        Rejections.checkAtMost("batch item count", appends.size(), Limits.MAX_BATCH_ITEMS);
+        long payloadBytes = 0;
+        long validPayloadBytes = 0;
+        for (int index = 0; index < appends.size(); index++) {
+            Append append = appends.get(index);
+            payloadBytes += append.payload().readableBytes();
+            try {
+                validateAppend(append);
+                validPayloadBytes += append.payload().readableBytes();
+            } catch (ContainerException rejection) {
+                invalidByIndex.put(index, toFailure(rejection));
+            }
+        }
+        Rejections.checkAtMost("batch payload size", validPayloadBytes, Limits.MAX_BATCH_BYTES);
+        return payloadBytes + (long) Math.max(1, appends.size()) * MemoryAccount.OPERATION_BYTES;
+    }
+
+    private static void validateAppend(Append append) {
+        ByteBuf payload = append.payload();
+        int length = payload.readableBytes();
+        Rejections.checkAtLeast("payload size", length, 1);
+        Rejections.checkAtLeast("sequence", append.sequence(), 1);
+        Rejections.checkAtLeast("acknowledgedSequence", append.acknowledgedSequence(), 0);
+        Rejections.checkAtLeast("expectedOffset", append.expectedOffset(), Append.ANY_OFFSET);
+        if (length > Limits.MAX_APPEND_BYTES) {
+            throw new ContainerException(
+                    ErrorCode.APPEND_TOO_LARGE,
+                    "payload has " + length + " bytes; the limit is " + Limits.MAX_APPEND_BYTES);
+        }
+        int crc32c = Checksums.computeCrc32c(payload, payload.readerIndex(), length);
+        if (crc32c != append.crc32c()) {
+            throw new ContainerException(
+                    ErrorCode.CHECKSUM_MISMATCH,
+                    "payload has CRC32C %08x; the request states %08x".formatted(crc32c, append.crc32c()));
+        }
+    }
+
+    @Override
+    void pinRows(StateMachine machine, long serial) {
+        // A command that one epoch did not apply is pinned again by the next.
+        segments.clear();
+        writers.clear();
+        for (Append append : appends) {
+            segments.add(machine.pinSegment(append.segmentId(), serial));
+            writers.add(machine.pinWriter(new WriterKey(append.segmentId(), append.writerId()), serial));
+        }
+    }
+
+    @Override
+    List<Outcome<Long>> apply(StateMachine machine, long serial) {
+        List<Outcome<Long>> outcomes = new ArrayList<>(appends.size());
+        for (int index = 0; index < appends.size(); index++) {
+            Outcome<Long> invalid = invalidByIndex.isEmpty() ? null : invalidByIndex.get(index);
+            outcomes.add(invalid == null ? applyAppend(machine, index) : invalid);
+        }
+        return outcomes;
+    }
+
+    private Outcome<Long> applyAppend(StateMachine machine, int index) {
+        try {
+            return new Outcome.Success<>(machine.append(
+                    appends.get(index),
+                    segments.get(index).getValue(),
+                    writers.get(index).getValue()));
+        } catch (ContainerException rejection) {
+            return toFailure(rejection);
+        }
+    }
+
+    @Override
+    void releasePayloads() {
+        Runnable releaser = payloadReleaser;
+        payloadReleaser = null;
+        if (releaser != null) {
+            releaser.run();
+        }
+    }
+}

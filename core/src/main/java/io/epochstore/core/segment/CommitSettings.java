@@ -1,0 +1,55 @@
+package io.epochstore.core.segment;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.layout.Format;
+import java.time.Duration;
+
+/**
+ * The thresholds of the mutation path.
+ *
+ * @param interval the minimum time between log chunks below {@code targetChunkBytes}; it trades latency for PUTs
+ * @param targetChunkBytes the size at which a log chunk is written without waiting for the interval
+ * @param maxChunkBytes the size at which a log chunk that waits for a slot stops accepting requests
+ * @param maxLiveLogChunks the number of log chunks at which writes wait for a checkpoint
+ * @param maxLiveLogBytes the size of the live log at which writes wait for a checkpoint
+ * @param cachedRowCount how many segments, names and writers (each) stay in memory when no request uses them
+ */
+public record CommitSettings(
+        Duration interval,
+        int targetChunkBytes,
+        int maxChunkBytes,
+        int maxLiveLogChunks,
+        long maxLiveLogBytes,
+        int cachedRowCount) {
+    private static final int CHUNK_BYTES_LIMIT = 32 << 20;
+
+    public static final CommitSettings DEFAULT = new CommitSettings(
+            Duration.ofMillis(100), 6 << 20, 24 << 20, Format.MAX_LIVE_LOG_CHUNKS, Format.MAX_LIVE_LOG_BYTES, 16_384);
+
+    public CommitSettings {
+        checkArgument(!interval.isNegative(), "interval %s is negative", interval);
+        checkArgument(
+                0 < targetChunkBytes && targetChunkBytes <= maxChunkBytes && maxChunkBytes <= CHUNK_BYTES_LIMIT,
+                "expected 0 < targetChunkBytes %s <= maxChunkBytes %s <= %s",
+                targetChunkBytes,
+                maxChunkBytes,
+                CHUNK_BYTES_LIMIT);
+        checkArgument(
+                0 < maxLiveLogChunks && maxLiveLogChunks <= Format.MAX_LIVE_LOG_CHUNKS,
+                "maxLiveLogChunks %s is outside 1 to %s",
+                maxLiveLogChunks,
+                Format.MAX_LIVE_LOG_CHUNKS);
+        checkArgument(
+                0 < maxLiveLogBytes && maxLiveLogBytes <= Format.MAX_LIVE_LOG_BYTES,
+                "maxLiveLogBytes %s is outside 1 to %s",
+                maxLiveLogBytes,
+                Format.MAX_LIVE_LOG_BYTES);
+        checkArgument(cachedRowCount >= 0, "cachedRowCount %s is negative", cachedRowCount);
+    }
+
+    public CommitSettings withInterval(Duration newInterval) {
+        return new CommitSettings(
+                newInterval, targetChunkBytes, maxChunkBytes, maxLiveLogChunks, maxLiveLogBytes, cachedRowCount);
+    }
+}

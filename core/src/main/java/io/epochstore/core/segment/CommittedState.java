@@ -1,0 +1,60 @@
+package io.epochstore.core.segment;
+
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.log.LogHeader;
+import io.epochstore.core.metadata.MetadataView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Holds the latest {@link Snapshot} and owns the memory of its log. Any thread reads it; only the epoch's executor
+ * changes it.
+ *
+ * <p>A commit is installed before it is acknowledged, and a checkpoint before the collector can see its marks.
+ */
+public final class CommittedState implements AutoCloseable {
+    private final EpochContext context;
+    private final MemoryAccount account;
+    private volatile Snapshot snapshot;
+
+    public CommittedState(
+            EpochContext context, MemoryAccount account, MetadataView tables, List<LogHeader> inheritedLog) {
+        this.context = context;
+        this.account = account;
+        this.snapshot =
+                new Snapshot(tables, inheritedLog.stream().map(LiveChunk::new).toList());
+    }
+
+    public Snapshot getSnapshot() {
+        return snapshot;
+    }
+
+    /** Runs the blocking {@code query} as {@link EpochContext#readLatest} describes. */
+    <T> T read(Function<Snapshot, T> query) {
+        return context.readLatest(this::getSnapshot, query);
+    }
+
+    void appendChunk(LiveChunk chunk) {
+        List<LiveChunk> log = new ArrayList<>(snapshot.log());
+        log.add(chunk);
+        snapshot = new Snapshot(snapshot.tables(), log);
+    }
+
+    /** Installs durable {@code tables}, and releases the log chunks that they cover. */
+    public void installTables(MetadataView tables, Predicate<LogKey> isLive) {
+        List<LiveChunk> log = snapshot.log();
+        List<LiveChunk> covered = log.stream()
+                .takeWhile(chunk -> !isLive.test(chunk.getHeader().key()))
+                .toList();
+        snapshot = new Snapshot(tables, log.subList(covered.size(), log.size()));
+        covered.forEach(chunk -> chunk.release(account));
+    }
+
+    /** Releases the memory of the live log. No chunk may be appended afterwards. */
+    @Override
+    public void close() {
+        snapshot.log().forEach(chunk -> chunk.release(account));
+    }
+}

@@ -1,0 +1,34 @@
+package io.epochstore.core.segment;
+
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
+
+/** Creates a segment. */
+public final class CreateCommand extends Command<SegmentInfo> {
+    private final String name;
+    private final RetentionPolicy retention;
+    private final long creationToken;
+
+    public CreateCommand(String name, RetentionPolicy retention, long creationToken) {
+        this.name = name;
+        this.retention = retention;
+        this.creationToken = creationToken;
+    }
+
+    @Override
+    long validate() {
+        Rejections.checkName(name);
+        return MemoryAccount.NAMED_OPERATION_BYTES;
+    }
+
+    @Override
+    void pinRows(StateMachine machine, long serial) {
+        machine.pinName(name, serial);
+    }
+
+    @Override
+    SegmentInfo apply(StateMachine machine, long serial) {
+        return new SegmentInfo(
+                machine.createSegment(name, retention, creationToken, serial), name, 0, 0, false, retention);
+    }
+}

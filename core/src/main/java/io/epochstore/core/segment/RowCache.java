@@ -1,0 +1,100 @@
+package io.epochstore.core.segment;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine's copy of one kind of row, including uncommitted changes. Confined to the epoch's executor.
+ *
+ * <p>An entry is evicted only after the last command that used it has been applied and its changes have committed,
+ * so a reload from a later snapshot restores the same value.
+ */
+final class RowCache<K, V> {
+    private final int capacity;
+    private final Map<K, Entry<K, V>> entries = new LinkedHashMap<>(16, 0.75f, true);
+    private List<Entry<K, V>> unloaded = new ArrayList<>();
+
+    RowCache(int capacity) {
+        this.capacity = capacity;
+    }
+
+    /** Returns the entry of {@code key}, which stays resident until command {@code commandSerial} has committed. */
+    Entry<K, V> pin(K key, long commandSerial) {
+        Entry<K, V> entry = entries.get(key);
+        if (entry == null) {
+            entry = new Entry<>(key);
+            entries.put(key, entry);
+            unloaded.add(entry);
+        }
+        entry.lastCommandSerial = Math.max(entry.lastCommandSerial, commandSerial);
+        return entry;
+    }
+
+    boolean hasUnloaded() {
+        return !unloaded.isEmpty();
+    }
+
+    /** Returns the load of all entries that were added since the previous call. */
+    Load<K, V> takeUnloaded() {
+        var load = new Load<>(unloaded);
+        unloaded = new ArrayList<>();
+        return load;
+    }
+
+    /** Evicts least recently used entries above the capacity, unless an uncommitted command has pinned them. */
+    void evict(long committedCommandSerial) {
+        Iterator<Entry<K, V>> eldestFirst = entries.values().iterator();
+        while (entries.size() > capacity && eldestFirst.next().lastCommandSerial <= committedCommandSerial) {
+            eldestFirst.remove();
+        }
+    }
+
+    /** One row, or its known absence. */
+    static final class Entry<K, V> {
+        private final K key;
+        private @Nullable V value;
+        private boolean loaded;
+        private long lastCommandSerial;
+
+        private Entry(K key) {
+            this.key = key;
+        }
+
+        K getKey() {
+            return key;
+        }
+
+        @Nullable
+        V getValue() {
+            checkState(loaded, "row %s is not loaded", key);
+            return value;
+        }
+
+        void setValue(@Nullable V newValue) {
+            value = newValue;
+            loaded = true;
+        }
+    }
+
+    /** The entries that one task loads together. */
+    record Load<K, V>(List<Entry<K, V>> entries) {
+        List<K> getKeys() {
+            return entries.stream().map(Entry::getKey).toList();
+        }
+
+        /** Installs the loaded rows. An entry that was set meanwhile (a newly allocated segment id) keeps its value. */
+        void install(Map<K, V> rows) {
+            for (Entry<K, V> entry : entries) {
+                if (!entry.loaded) {
+                    entry.setValue(rows.get(entry.key));
+                }
+            }
+        }
+    }
+}

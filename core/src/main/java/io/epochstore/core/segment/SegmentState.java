@@ -1,0 +1,111 @@
+package io.epochstore.core.segment;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.log.LogOperation;
+import io.epochstore.core.log.SegmentOperations;
+import io.epochstore.core.metadata.SegmentRow;
+
+/** A segment row with later log operations applied. Serving and replay share {@link #apply}. Not thread-safe. */
+final class SegmentState {
+    private final long id;
+    private final String name;
+    private final long creationToken;
+    private SegmentRow.State state;
+    private long startOffset;
+    private long length;
+    private RetentionPolicy retention;
+    private long lastCommitTimeMillis;
+
+    SegmentState(SegmentRow row) {
+        id = row.segmentId();
+        name = row.name();
+        creationToken = row.creationToken();
+        state = row.state();
+        startOffset = row.startOffset();
+        length = row.length();
+        retention = row.retention();
+        lastCommitTimeMillis = row.lastCommitTimeMillis();
+    }
+
+    SegmentState(LogOperation.CreateSegment create) {
+        this(new SegmentRow(
+                create.segmentId(),
+                create.name(),
+                create.creationToken(),
+                SegmentRow.State.OPEN,
+                0,
+                0,
+                create.retention(),
+                0));
+    }
+
+    void apply(LogOperation operation) {
+        checkState(!isDeleted(), "%s follows the deletion of its segment", operation);
+        switch (operation) {
+            case LogOperation.AppendData append -> {
+                checkState(
+                        state == SegmentRow.State.OPEN && append.offset() == length,
+                        "%s does not continue an open segment of length %s",
+                        append,
+                        length);
+                length = append.getEndOffset();
+            }
+            case LogOperation.SealSegment _ -> state = SegmentRow.State.SEALED;
+            case LogOperation.DeleteSegment _ -> state = SegmentRow.State.DELETED;
+            case LogOperation.TruncateSegment truncate -> startOffset = truncate.startOffset();
+            case LogOperation.SetRetention change -> retention = change.retention();
+            case LogOperation.CreateSegment _, LogOperation.OpenWriter _ -> {}
+        }
+    }
+
+    /** Applies this segment's part of a committed log chunk. */
+    void replay(SegmentOperations section, long commitTimeMillis) {
+        section.operations().forEach(this::apply);
+        if (section.payloadLength() > 0) {
+            lastCommitTimeMillis = commitTimeMillis;
+        }
+    }
+
+    long getId() {
+        return id;
+    }
+
+    String getName() {
+        return name;
+    }
+
+    long getCreationToken() {
+        return creationToken;
+    }
+
+    long getStartOffset() {
+        return startOffset;
+    }
+
+    long getLength() {
+        return length;
+    }
+
+    RetentionPolicy getRetention() {
+        return retention;
+    }
+
+    boolean isSealed() {
+        return state == SegmentRow.State.SEALED;
+    }
+
+    boolean isDeleted() {
+        return state == SegmentRow.State.DELETED;
+    }
+
+    SegmentRow toRow() {
+        return new SegmentRow(id, name, creationToken, state, startOffset, length, retention, lastCommitTimeMillis);
+    }
+
+    SegmentInfo toInfo() {
+        return new SegmentInfo(id, name, startOffset, length, isSealed(), retention);
+    }
+}

@@ -1,0 +1,198 @@
+package io.epochstore.core.segment;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.layout.Format;
+import io.epochstore.core.log.LogOperation;
+import io.epochstore.core.log.SegmentOperations;
+import io.epochstore.core.metadata.Counter;
+import io.epochstore.core.metadata.MetadataBatch;
+import io.epochstore.core.metadata.MetadataView;
+import io.epochstore.core.metadata.SegmentRow;
+import io.epochstore.core.metadata.WriterRow;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The container's state at one committed log position. Immutable and thread-safe; lookups block on table reads.
+ *
+ * <p>A lookup reads a row from the tables and replays the headers over it. Takeover therefore replays nothing, and
+ * queries, cache loads and checkpoints all derive rows in this one way.
+ *
+ * @param log the committed chunks that directly follow the checkpoint of {@code tables}, oldest first
+ */
+public record Snapshot(MetadataView tables, List<LiveChunk> log) {
+    public Snapshot {
+        log = List.copyOf(log);
+    }
+
+    /** The container-wide values that the log advances. */
+    record Counters(long nextSerial, long lastCommitTimeMillis) {}
+
+    /** One segment's part of a live log chunk. */
+    record Section(LiveChunk chunk, SegmentOperations operations) {
+        long getCommitTimeMillis() {
+            return chunk.getHeader().commitTimeMillis();
+        }
+    }
+
+    /** Returns the sections of a segment, oldest first. */
+    List<Section> findSections(long segmentId) {
+        List<Section> sections = new ArrayList<>();
+        for (LiveChunk chunk : log) {
+            chunk.getHeader().findSegment(segmentId).ifPresent(found -> sections.add(new Section(chunk, found)));
+        }
+        return sections;
+    }
+
+    /** Returns the segment, or throws {@code SEGMENT_NOT_FOUND}. */
+    SegmentState requireSegment(long segmentId) {
+        return Rejections.requireSegment(
+                segmentId, loadSegments(List.of(segmentId)).get(segmentId));
+    }
+
+    /** Returns those of the segments that have a row, deleted ones included. */
+    Map<Long, SegmentState> loadSegments(List<Long> segmentIds) {
+        Map<Long, SegmentState> segments = new LinkedHashMap<>();
+        for (Optional<SegmentRow> found : tables.getSegments(segmentIds)) {
+            found.ifPresent(row -> segments.put(row.segmentId(), new SegmentState(row)));
+        }
+        for (Long segmentId : segmentIds) {
+            for (Section section : findSections(segmentId)) {
+                if (section.operations().operations().getFirst() instanceof LogOperation.CreateSegment create) {
+                    segments.put(segmentId, new SegmentState(create));
+                }
+                SegmentState segment = segments.get(segmentId);
+                checkState(
+                        segment != null,
+                        "%s changes the unknown segment %s",
+                        section.chunk().getHeader().key(),
+                        segmentId);
+                segment.replay(section.operations(), section.getCommitTimeMillis());
+            }
+        }
+        return segments;
+    }
+
+    /** Returns the existing segments that have one of the distinct {@code names}. */
+    Map<String, SegmentState> loadSegmentsByName(List<String> names) {
+        Map<String, SegmentState> segments = new LinkedHashMap<>();
+        if (!names.isEmpty()) {
+            Map<String, Optional<Long>> changes = getNameChanges();
+            List<Optional<Long>> storedIds = tables.getSegmentIds(names);
+            List<Long> segmentIds = new ArrayList<>();
+            for (int index = 0; index < names.size(); index++) {
+                changes.getOrDefault(names.get(index), storedIds.get(index)).ifPresent(segmentIds::add);
+            }
+            loadSegments(segmentIds).values().forEach(segment -> segments.put(segment.getName(), segment));
+        }
+        return segments;
+    }
+
+    /** Returns the final segment id of each name that the log changes; empty if the name ends up free. */
+    Map<String, Optional<Long>> getNameChanges() {
+        Map<String, Optional<Long>> changes = new LinkedHashMap<>();
+        for (LiveChunk chunk : log) {
+            for (SegmentOperations section : chunk.getHeader().segments()) {
+                if (section.operations().getLast() instanceof LogOperation.DeleteSegment delete) {
+                    changes.put(delete.name(), Optional.empty());
+                } else if (section.operations().getFirst() instanceof LogOperation.CreateSegment create) {
+                    changes.put(create.name(), Optional.of(create.segmentId()));
+                }
+            }
+        }
+        return changes;
+    }
+
+    /** Returns those of the writers that exist. */
+    Map<WriterKey, WriterState> loadWriters(List<WriterKey> keys) {
+        List<Optional<WriterRow>> rows = tables.getWriters(keys);
+        Map<WriterKey, WriterState> writers = new LinkedHashMap<>();
+        for (int index = 0; index < keys.size(); index++) {
+            writers.put(keys.get(index), rows.get(index).map(WriterState::new).orElseGet(WriterState::new));
+        }
+        keys.stream()
+                .map(WriterKey::segmentId)
+                .distinct()
+                .flatMap(segmentId -> findSections(segmentId).stream())
+                .forEach(section -> replayWriters(section, writers));
+        writers.values().removeIf(writer -> writer.getGeneration() == 0);
+        return writers;
+    }
+
+    private static void replayWriters(Section section, Map<WriterKey, WriterState> writers) {
+        for (LogOperation operation : section.operations().operations()) {
+            WriterKey key = findWriterKey(operation);
+            WriterState writer = key == null ? null : writers.get(key);
+            if (writer == null) {
+                continue;
+            }
+            if (operation instanceof LogOperation.AppendData append) {
+                writer.applyAppend(append);
+            } else if (operation instanceof LogOperation.OpenWriter open) {
+                writer.applyOpen(open);
+            }
+            writer.setLastActiveTimeMillis(section.getCommitTimeMillis());
+        }
+    }
+
+    private static @Nullable WriterKey findWriterKey(LogOperation operation) {
+        return switch (operation) {
+            case LogOperation.AppendData append -> new WriterKey(append.segmentId(), append.writerId());
+            case LogOperation.OpenWriter open -> new WriterKey(open.segmentId(), open.writerId());
+            default -> null;
+        };
+    }
+
+    Counters loadCounters() {
+        long nextSerial = Math.max(1, tables.getCounter(Counter.NEXT_SERIAL));
+        long lastCommitTimeMillis = tables.getCounter(Counter.LAST_COMMIT_TIME);
+        for (LiveChunk chunk : log) {
+            lastCommitTimeMillis = chunk.getHeader().commitTimeMillis();
+            for (SegmentOperations section : chunk.getHeader().segments()) {
+                nextSerial = Math.max(nextSerial, section.segmentId() / Format.MAX_CONTAINERS + 1);
+                for (LogOperation operation : section.operations()) {
+                    if (operation instanceof LogOperation.OpenWriter open) {
+                        nextSerial = Math.max(nextSerial, open.generation() + 1);
+                    }
+                }
+            }
+        }
+        return new Counters(nextSerial, lastCommitTimeMillis);
+    }
+
+    /** Puts the segment, name, writer, pending mark and counter rows that the log changes into {@code batch}. */
+    public void writeChangedRows(MetadataBatch batch) {
+        Set<Long> segmentIds = new LinkedHashSet<>();
+        Set<WriterKey> writerKeys = new LinkedHashSet<>();
+        for (LiveChunk chunk : log) {
+            for (SegmentOperations section : chunk.getHeader().segments()) {
+                segmentIds.add(section.segmentId());
+                for (LogOperation operation : section.operations()) {
+                    WriterKey key = findWriterKey(operation);
+                    if (key != null) {
+                        writerKeys.add(key);
+                    } else if (operation instanceof LogOperation.TruncateSegment
+                            || operation instanceof LogOperation.DeleteSegment) {
+                        batch.putPendingMark(section.segmentId());
+                    }
+                }
+            }
+        }
+        loadSegments(List.copyOf(segmentIds)).values().forEach(segment -> batch.putSegment(segment.toRow()));
+        loadWriters(List.copyOf(writerKeys)).forEach((key, writer) -> batch.putWriter(writer.toRow(key)));
+        getNameChanges()
+                .forEach((name, segmentId) -> segmentId.ifPresentOrElse(
+                        id -> batch.putSegmentName(name, id), () -> batch.deleteSegmentName(name)));
+        Counters counters = loadCounters();
+        batch.putCounter(Counter.NEXT_SERIAL, counters.nextSerial());
+        batch.putCounter(Counter.LAST_COMMIT_TIME, counters.lastCommitTimeMillis());
+    }
+}

@@ -1,0 +1,198 @@
+package io.epochstore.core.segment;
+
+import io.epochstore.core.api.Append;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.OpenedWriter;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.layout.Format;
+import io.epochstore.core.log.LogOperation;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides each mutation against the state after all earlier ones, committed or not, and emits its log operation.
+ * Confined to the epoch's executor.
+ *
+ * <p>There is no rollback: if an emitted operation does not commit, the epoch stops and this state is discarded.
+ */
+final class StateMachine {
+    private final GroupCommit log;
+    private final int containerId;
+    private final RowCache<Long, SegmentState> segments;
+    private final RowCache<String, NameBinding> names;
+    private final RowCache<WriterKey, WriterState> writers;
+
+    /** The source of segment ids and writer generations. Sharing it keeps generations unique after a writer expires. */
+    private long nextSerial;
+
+    StateMachine(GroupCommit log, int containerId, int cachedRowCount) {
+        this.log = log;
+        this.containerId = containerId;
+        this.segments = new RowCache<>(cachedRowCount);
+        this.names = new RowCache<>(cachedRowCount);
+        this.writers = new RowCache<>(cachedRowCount);
+    }
+
+    private record NameBinding(long segmentId, long creationToken) {}
+
+    RowCache.Entry<Long, SegmentState> pinSegment(long segmentId, long commandSerial) {
+        return segments.pin(segmentId, commandSerial);
+    }
+
+    RowCache.Entry<WriterKey, WriterState> pinWriter(WriterKey key, long commandSerial) {
+        return writers.pin(key, commandSerial);
+    }
+
+    void pinName(String name, long commandSerial) {
+        names.pin(name, commandSerial);
+    }
+
+    boolean hasUnloadedRows() {
+        return segments.hasUnloaded() || names.hasUnloaded() || writers.hasUnloaded();
+    }
+
+    /**
+     * Returns a blocking query for the rows pinned since the previous call. The query touches no state of this object;
+     * it returns the action that installs the rows on the executor.
+     */
+    Function<Snapshot, Runnable> planLoad() {
+        RowCache.Load<Long, SegmentState> segmentLoad = segments.takeUnloaded();
+        RowCache.Load<String, NameBinding> nameLoad = names.takeUnloaded();
+        RowCache.Load<WriterKey, WriterState> writerLoad = writers.takeUnloaded();
+        boolean needsCounters = nextSerial == 0;
+        return snapshot -> {
+            Map<Long, SegmentState> segmentRows = snapshot.loadSegments(segmentLoad.getKeys());
+            Map<WriterKey, WriterState> writerRows = snapshot.loadWriters(writerLoad.getKeys());
+            Map<String, NameBinding> nameRows = new HashMap<>();
+            snapshot.loadSegmentsByName(nameLoad.getKeys())
+                    .forEach((name, segment) ->
+                            nameRows.put(name, new NameBinding(segment.getId(), segment.getCreationToken())));
+            Snapshot.Counters counters = needsCounters ? snapshot.loadCounters() : new Snapshot.Counters(0, 0);
+            return () -> {
+                segmentLoad.install(segmentRows);
+                nameLoad.install(nameRows);
+                writerLoad.install(writerRows);
+                nextSerial = Math.max(nextSerial, counters.nextSerial());
+                log.advanceCommitTime(counters.lastCommitTimeMillis());
+            };
+        };
+    }
+
+    void evictRows(long committedCommandSerial) {
+        segments.evict(committedCommandSerial);
+        names.evict(committedCommandSerial);
+        writers.evict(committedCommandSerial);
+    }
+
+    SegmentState requireSegment(long segmentId, long commandSerial) {
+        return Rejections.requireSegment(
+                segmentId, pinSegment(segmentId, commandSerial).getValue());
+    }
+
+    /** Returns the id of the new segment, or of the one that an earlier attempt with the same token created. */
+    long createSegment(String name, RetentionPolicy retention, long creationToken, long commandSerial) {
+        RowCache.Entry<String, NameBinding> entry = names.pin(name, commandSerial);
+        NameBinding existing = entry.getValue();
+        if (existing != null) {
+            if (creationToken != 0 && existing.creationToken() == creationToken) {
+                return existing.segmentId();
+            }
+            throw new ContainerException(ErrorCode.SEGMENT_EXISTS, "segment '" + name + "' already exists");
+        }
+        long segmentId = Math.multiplyExact(nextSerial++, Format.MAX_CONTAINERS) + containerId;
+        var create = new LogOperation.CreateSegment(segmentId, name, retention, creationToken);
+        entry.setValue(new NameBinding(segmentId, creationToken));
+        pinSegment(segmentId, commandSerial).setValue(new SegmentState(create));
+        log.addOperation(create, MemoryAccount.NAMED_OPERATION_BYTES);
+        return segmentId;
+    }
+
+    void changeSegment(SegmentState segment, LogOperation operation, long commandSerial) {
+        segment.apply(operation);
+        if (segment.isDeleted()) {
+            names.pin(segment.getName(), commandSerial).setValue(null);
+        }
+        log.addOperation(operation, MemoryAccount.NAMED_OPERATION_BYTES);
+    }
+
+    /** Succeeds on a sealed segment too, so that a restarted client can learn which of its appends were applied. */
+    OpenedWriter openWriter(WriterKey key, long commandSerial) {
+        SegmentState segment = requireSegment(key.segmentId(), commandSerial);
+        RowCache.Entry<WriterKey, WriterState> entry = pinWriter(key, commandSerial);
+        WriterState writer = Objects.requireNonNullElseGet(entry.getValue(), WriterState::new);
+        var open = new LogOperation.OpenWriter(segment.getId(), key.writerId(), nextSerial++, writer.getLastSequence());
+        writer.applyOpen(open);
+        entry.setValue(writer);
+        log.addOperation(open, MemoryAccount.OPERATION_BYTES);
+        return new OpenedWriter(open.generation(), open.lastSequence());
+    }
+
+    /**
+     * Returns the offset of the append. The generation is checked before deduplication, so that a fenced process cannot
+     * mistake its successor's append for its own. Deduplication precedes the other checks, so that a retry succeeds.
+     */
+    long append(Append append, @Nullable SegmentState segmentRow, @Nullable WriterState writerRow) {
+        SegmentState segment = Rejections.requireSegment(append.segmentId(), segmentRow);
+        WriterState writer = requireGeneration(append, writerRow);
+        if (append.sequence() <= writer.getLastSequence()) {
+            return writer.findOffset(append.sequence())
+                    .orElseThrow(() -> newRejection(
+                            ErrorCode.SEQUENCE_TOO_OLD, append, "it was applied, but its offset is no longer kept", 0));
+        }
+        if (append.sequence() != writer.getLastSequence() + 1) {
+            throw newRejection(
+                    ErrorCode.SEQUENCE_GAP, append, "the last applied sequence is " + writer.getLastSequence(), 0);
+        }
+        long offset = segment.getLength();
+        if (segment.isSealed()) {
+            throw newRejection(ErrorCode.SEGMENT_SEALED, append, "the segment is sealed at length " + offset, offset);
+        }
+        if (append.expectedOffset() != Append.ANY_OFFSET && append.expectedOffset() != offset) {
+            throw newRejection(
+                    ErrorCode.OFFSET_MISMATCH,
+                    append,
+                    "expectedOffset is " + append.expectedOffset() + ", but the length is " + offset,
+                    offset);
+        }
+        var operation = new LogOperation.AppendData(
+                append.segmentId(),
+                append.writerId(),
+                append.generation(),
+                append.sequence(),
+                Math.min(append.acknowledgedSequence(), writer.getLastSequence()),
+                offset,
+                append.payload().readableBytes(),
+                append.crc32c());
+        segment.apply(operation);
+        writer.applyAppend(operation);
+        log.addAppend(operation, append.payload());
+        return offset;
+    }
+
+    private static WriterState requireGeneration(Append append, @Nullable WriterState writer) {
+        if (writer == null) {
+            throw newRejection(ErrorCode.WRITER_NOT_FOUND, append, "the writer is not open", 0);
+        }
+        if (append.generation() != writer.getGeneration()) {
+            throw newRejection(
+                    ErrorCode.WRITER_FENCED,
+                    append,
+                    "generation is " + append.generation() + ", but the current one is " + writer.getGeneration(),
+                    0);
+        }
+        return writer;
+    }
+
+    private static ContainerException newRejection(ErrorCode code, Append append, String reason, long offset) {
+        return new ContainerException(
+                code,
+                "sequence " + append.sequence() + " of writer " + append.writerId() + " on segment "
+                        + append.segmentId() + " is refused: " + reason,
+                offset);
+    }
+}

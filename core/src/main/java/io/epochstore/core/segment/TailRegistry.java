@@ -1,0 +1,271 @@
+package io.epochstore.core.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.api.TailEvent;
+import io.epochstore.core.log.LogChunk;
+import io.epochstore.core.log.LogOperation;
+import io.epochstore.core.log.SegmentOperations;
+import io.epochstore.core.segment.TailSubscription.CatchUp;
+import io.epochstore.core.segment.TailSubscription.State;
+import io.epochstore.runtime.Futures;
+import io.netty.buffer.ByteBuf;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Delivers committed bytes to the tail subscriptions of one epoch. Confined to the epoch's executor.
+ *
+ * <p>A live subscription gets slices of each log chunk as it commits. Any other reads up to the length in a snapshot,
+ * then takes the commits since that snapshot from memory and becomes live. Nothing is buffered for a slow listener
+ * except bounded read-ahead.
+ */
+public final class TailRegistry {
+    private static final int MAX_CONCURRENT_STEPS = 64;
+
+    private final EpochContext context;
+    private final CommittedState state;
+    private final OwnershipConfirmer confirmer;
+    private final SegmentSource source;
+    private final Map<Long, Set<TailSubscription>> subscriptionsBySegment = new LinkedHashMap<>();
+    private final Set<TailSubscription> awaitingStep = new LinkedHashSet<>();
+    private final Set<TailSubscriber> withPendingEvents = new LinkedHashSet<>();
+    private int runningStepCount;
+    private long commitCount;
+
+    public TailRegistry(
+            EpochContext context, CommittedState state, OwnershipConfirmer confirmer, SegmentSource source) {
+        this.context = context;
+        this.state = state;
+        this.confirmer = confirmer;
+        this.source = source;
+    }
+
+    public void subscribe(TailSubscriber subscriber, long subscriptionId, long segmentId, long offset) {
+        unsubscribe(subscriber, subscriptionId);
+        var subscription = new TailSubscription(subscriber, subscriptionId, segmentId, offset);
+        subscriber.getSubscriptionsById().put(subscriptionId, subscription);
+        subscriptionsBySegment
+                .computeIfAbsent(segmentId, _ -> new LinkedHashSet<>())
+                .add(subscription);
+        awaitingStep.add(subscription);
+        startSteps();
+    }
+
+    public void unsubscribe(TailSubscriber subscriber, long subscriptionId) {
+        TailSubscription subscription = subscriber.getSubscriptionsById().remove(subscriptionId);
+        if (subscription == null) {
+            return;
+        }
+        subscription.state = State.ENDED;
+        subscription.closeCatchUp();
+        awaitingStep.remove(subscription);
+        subscriptionsBySegment.computeIfPresent(subscription.segmentId, (_, subscriptions) -> {
+            subscriptions.remove(subscription);
+            return subscriptions.isEmpty() ? null : subscriptions;
+        });
+    }
+
+    public void unsubscribeAll(TailSubscriber subscriber) {
+        List.copyOf(subscriber.getSubscriptionsById().keySet()).forEach(id -> unsubscribe(subscriber, id));
+    }
+
+    public void resume(TailSubscriber subscriber) {
+        for (TailSubscription subscription : subscriber.getSubscriptionsById().values()) {
+            if (subscription.state == State.PAUSED) {
+                subscription.state = State.CATCHING_UP;
+                awaitingStep.add(subscription);
+            }
+        }
+        startSteps();
+    }
+
+    /** Pushes the chunk that has just committed. Must be called for every commit of the epoch. */
+    public void onCommitted(LiveChunk chunk) {
+        commitCount++;
+        if (subscriptionsBySegment.isEmpty()) {
+            return;
+        }
+        for (SegmentOperations section : chunk.getHeader().segments()) {
+            Set<TailSubscription> subscriptions = subscriptionsBySegment.get(section.segmentId());
+            if (subscriptions != null) {
+                List.copyOf(subscriptions).forEach(subscription -> pushSection(subscription, chunk, section));
+            }
+        }
+        flushEvents();
+    }
+
+    /** Ends every subscription with {@code failure}. */
+    public void close(ContainerException failure) {
+        subscriptionsBySegment.values().stream()
+                .flatMap(Set::stream)
+                .toList()
+                .forEach(subscription -> failSubscription(subscription, failure));
+        flushEvents();
+    }
+
+    private void pushSection(TailSubscription subscription, LiveChunk chunk, SegmentOperations section) {
+        if (subscription.state != State.LIVE) {
+            return;
+        }
+        long offset = subscription.nextOffset;
+        if (section.getEndOffset() > offset) {
+            if (!subscription.subscriber.isReady()) {
+                subscription.state = State.PAUSED;
+                return;
+            }
+            try (LogChunk content = chunk.retainContent().orElseThrow()) {
+                deliverBytes(subscription, content.bytes().retainedSlice(section.getPosition(offset), (int)
+                        (section.getEndOffset() - offset)));
+            }
+        }
+        // A seal or deletion follows the section's last append.
+        List<LogOperation> suffix = section.operations().reversed().stream()
+                .takeWhile(operation -> !(operation instanceof LogOperation.AppendData))
+                .toList();
+        if (suffix.contains(new LogOperation.SealSegment(subscription.segmentId))) {
+            endSubscription(subscription, new TailEvent.EndOfSegment(subscription.id, subscription.nextOffset));
+        } else if (section.operations().getLast() instanceof LogOperation.DeleteSegment) {
+            failSubscription(
+                    subscription,
+                    new ContainerException(
+                            ErrorCode.SEGMENT_NOT_FOUND, "segment " + subscription.segmentId + " was deleted"));
+        }
+    }
+
+    private void startSteps() {
+        Iterator<TailSubscription> waiting = awaitingStep.iterator();
+        while (runningStepCount < MAX_CONCURRENT_STEPS && waiting.hasNext()) {
+            TailSubscription subscription = waiting.next();
+            waiting.remove();
+            if (subscription.catchUp == null) {
+                startTargetLookup(subscription);
+            } else if (subscription.subscriber.isReady()) {
+                trackStep(
+                        subscription,
+                        subscription.catchUp.reader().readNext().thenApply(Optional::orElseThrow),
+                        bytes -> deliverBytes(subscription, bytes),
+                        ByteBuf::release);
+            } else {
+                subscription.state = State.PAUSED;
+            }
+        }
+    }
+
+    private void startTargetLookup(TailSubscription subscription) {
+        long segmentId = subscription.segmentId;
+        long offset = subscription.nextOffset;
+        long includedCommitCount = commitCount;
+        trackStep(
+                subscription,
+                context.getScheduler().fork("tail-lookup", () -> findTarget(segmentId, offset)),
+                target -> subscription.catchUp =
+                        new CatchUp(target, includedCommitCount, source.openReader(segmentId, offset, target.length())),
+                _ -> {});
+    }
+
+    /** Committed bytes are right on a fenced owner too, so only a rejection needs a confirmation. Blocks. */
+    private SegmentInfo findTarget(long segmentId, long offset) {
+        try {
+            return readTarget(segmentId, offset);
+        } catch (ContainerException rejection) {
+            context.getScheduler().await(confirmer.confirmOwnership());
+            throw rejection;
+        }
+    }
+
+    private SegmentInfo readTarget(long segmentId, long offset) {
+        SegmentState segment = state.read(snapshot -> snapshot.requireSegment(segmentId));
+        Rejections.checkReadable(segment, offset);
+        return segment.toInfo();
+    }
+
+    private <T> void trackStep(
+            TailSubscription subscription,
+            CompletableFuture<T> step,
+            Consumer<T> applyResult,
+            Consumer<T> discardResult) {
+        runningStepCount++;
+        Futures.addCallback(
+                step,
+                result -> finishStep(() -> {
+                    if (subscription.state == State.ENDED) {
+                        discardResult.accept(result);
+                    } else {
+                        applyResult.accept(result);
+                        continueCatchUp(subscription);
+                    }
+                }),
+                cause -> finishStep(() -> failSubscription(subscription, context.translateFailure(cause))));
+    }
+
+    private void finishStep(Runnable handleOutcome) {
+        context.executor().execute(() -> {
+            runningStepCount--;
+            handleOutcome.run();
+            flushEvents();
+            startSteps();
+        });
+    }
+
+    private void continueCatchUp(TailSubscription subscription) {
+        CatchUp catchUp = requireNonNull(subscription.catchUp);
+        if (subscription.nextOffset < catchUp.target().length()) {
+            awaitingStep.add(subscription);
+            return;
+        }
+        subscription.closeCatchUp();
+        List<LiveChunk> log = state.getSnapshot().log();
+        long missedCount = commitCount - catchUp.commitCount();
+        if (catchUp.target().sealed()) {
+            endSubscription(subscription, new TailEvent.EndOfSegment(subscription.id, subscription.nextOffset));
+        } else if (missedCount > log.size()) {
+            awaitingStep.add(subscription);
+        } else {
+            subscription.state = State.LIVE;
+            for (LiveChunk chunk : log.subList(log.size() - (int) missedCount, log.size())) {
+                flushEvents();
+                chunk.getHeader()
+                        .findSegment(subscription.segmentId)
+                        .ifPresent(section -> pushSection(subscription, chunk, section));
+            }
+        }
+    }
+
+    private void deliverBytes(TailSubscription subscription, ByteBuf bytes) {
+        source.recordDelivery(bytes);
+        addEvent(subscription, new TailEvent.Data(subscription.id, subscription.nextOffset, bytes));
+        subscription.nextOffset += bytes.readableBytes();
+    }
+
+    private void failSubscription(TailSubscription subscription, ContainerException failure) {
+        endSubscription(subscription, TailSubscriber.toEvent(subscription.id, failure));
+    }
+
+    private void endSubscription(TailSubscription subscription, TailEvent lastEvent) {
+        if (subscription.state != State.ENDED) {
+            unsubscribe(subscription.subscriber, subscription.id);
+            addEvent(subscription, lastEvent);
+        }
+    }
+
+    private void addEvent(TailSubscription subscription, TailEvent event) {
+        subscription.subscriber.addEvent(event);
+        withPendingEvents.add(subscription.subscriber);
+    }
+
+    private void flushEvents() {
+        withPendingEvents.forEach(TailSubscriber::flushEvents);
+        withPendingEvents.clear();
+    }
+}

@@ -1,0 +1,221 @@
+package io.epochstore.core.container;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Append;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.RangeRead;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.api.Termination;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.layout.Checksums;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import io.epochstore.simulator.SimulatedObjectStore;
+import io.epochstore.simulator.Simulation;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import io.epochstore.simulator.TrackingAllocator;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A simulated store and nodes for one container, with blocking helpers. Fails a scenario that leaks memory. */
+final class TestCluster {
+    static final int CONTAINER_ID = 3;
+    private static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 4, List.of("bucket"));
+    private static final int SEED_COUNT = 5;
+
+    final Simulation simulation;
+    final SimulatedObjectStore store;
+    private final Environment environment;
+    private final ContainerConfig config;
+    private final TrackingAllocator allocator = new TrackingAllocator();
+    private final Map<String, ContainerRuntime> nodes = new LinkedHashMap<>();
+    private final List<Container> containers = new ArrayList<>();
+
+    private TestCluster(Simulation simulation, Environment environment, ContainerConfig config) {
+        this.simulation = simulation;
+        this.store = new SimulatedObjectStore(simulation);
+        this.environment = environment;
+        this.config = config;
+    }
+
+    /** An open writer, which builds its appends. */
+    record Writer(long segmentId, UUID writerId, long generation) {
+        Append newAppend(long sequence, String text) {
+            return newAppend(sequence, 0, Append.ANY_OFFSET, text);
+        }
+
+        Append newAppend(long sequence, long acknowledgedSequence, long expectedOffset, String text) {
+            byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+            return new Append(
+                    segmentId,
+                    writerId,
+                    generation,
+                    sequence,
+                    acknowledgedSequence,
+                    expectedOffset,
+                    Checksums.computeCrc32c(bytes, 0, bytes.length),
+                    Unpooled.wrappedBuffer(bytes));
+        }
+    }
+
+    static void runScenario(Consumer<TestCluster> scenario) {
+        runScenario(ContainerConfig.DEFAULT, scenario);
+    }
+
+    static void runScenario(ContainerConfig config, Consumer<TestCluster> scenario) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            var simulation = new Simulation(seed);
+            simulation.run(environment -> {
+                var cluster = new TestCluster(simulation, environment, config);
+                scenario.accept(cluster);
+                cluster.closeAndCheckLeaks();
+            });
+        }
+    }
+
+    Container createContainer(String nodeId, int containerId) {
+        Container container = nodes.computeIfAbsent(
+                        nodeId,
+                        _ -> new ContainerRuntime(
+                                environment,
+                                store.connect(nodeId, environment, allocator),
+                                allocator,
+                                CLUSTER,
+                                nodeId,
+                                config))
+                .createContainer(containerId);
+        containers.add(container);
+        return container;
+    }
+
+    Container openContainer(String nodeId) {
+        Container container = createContainer(nodeId, CONTAINER_ID);
+        await(container.open(TakeoverHint.NONE));
+        return container;
+    }
+
+    Writer createSegment(Container container, String name) {
+        return openWriter(
+                container,
+                await(container.createSegment(name, RetentionPolicy.KEEP_ALL, 0))
+                        .segmentId(),
+                new UUID(0, 1));
+    }
+
+    Writer openWriter(Container container, long segmentId, UUID writerId) {
+        return new Writer(
+                segmentId,
+                writerId,
+                await(container.openWriters(List.of(new WriterKey(segmentId, writerId))))
+                        .getFirst()
+                        .getOrThrow()
+                        .generation());
+    }
+
+    CompletableFuture<Long> startAppend(Container container, Append append) {
+        ByteBuf request = allocator.buffer(1);
+        return container
+                .append(List.of(append), request::release)
+                .thenApply(outcomes -> outcomes.getFirst().getOrThrow());
+    }
+
+    long append(Container container, Append append) {
+        return await(startAppend(container, append));
+    }
+
+    String readText(Container container, long segmentId, long offset, long maxLength) {
+        try (RangeRead read = await(container.openRead(segmentId, offset, maxLength))) {
+            return readRemaining(read);
+        }
+    }
+
+    String readAll(Container container, Writer writer) {
+        return readText(container, writer.segmentId(), 0, Long.MAX_VALUE);
+    }
+
+    String readRemaining(RangeRead read) {
+        var text = new StringBuilder();
+        for (var next = await(read.readNext()); next.isPresent(); next = await(read.readNext())) {
+            text.append(next.get().toString(StandardCharsets.UTF_8));
+            next.get().release();
+        }
+        return text.toString();
+    }
+
+    /** Holds each PUT of {@code nodeId} whose key contains {@code keyPart}, until the returned future is completed. */
+    CompletableFuture<Void> holdCreates(String nodeId, String keyPart) {
+        var release = new CompletableFuture<Void>();
+        store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.CREATE
+                        && request.clientName().equals(nodeId)
+                        && request.key().contains(keyPart)
+                ? new StoreFault.Hold(release)
+                : new StoreFault.None());
+        return release;
+    }
+
+    List<String> findKeys(String keyPart) {
+        return store.getBackingStore().getObjects().keySet().stream()
+                .filter(key -> key.contains(keyPart))
+                .toList();
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        assertThat(environment.scheduler().awaitCompletion(future, Duration.ofMinutes(10)))
+                .as("completion before the timeout")
+                .isTrue();
+        return Futures.getCompleted(future);
+    }
+
+    ContainerException assertFailure(ErrorCode expectedCode, CompletableFuture<?> future) {
+        Throwable failure = await(future.handle((_, thrown) -> Futures.unwrap(
+                Objects.requireNonNullElseGet(thrown, () -> new AssertionError("the request succeeded")))));
+        assertThat(failure)
+                .isInstanceOfSatisfying(
+                        ContainerException.class,
+                        rejection -> assertThat(rejection.getCode())
+                                .as(rejection.toString())
+                                .isEqualTo(expectedCode));
+        return (ContainerException) failure;
+    }
+
+    void sleepMillis(long millis) {
+        environment.scheduler().sleep(Duration.ofMillis(millis));
+    }
+
+    private void closeAndCheckLeaks() {
+        containers.forEach(Container::close);
+        sleepMillis(60_000);
+        for (Container container : containers) {
+            Termination termination = await(container.getTermination());
+            if (termination.reason() == Termination.Reason.FAILED) {
+                assertThat(termination.cause())
+                        .isInstanceOfAny(
+                                CorruptObjectException.class,
+                                ObjectStoreException.class,
+                                UnsupportedOperationException.class);
+            }
+        }
+        allocator.assertNoLeaks();
+        nodes.values()
+                .forEach(node ->
+                        assertThat(node.getAppendBudget().getUsedBytes()).isZero());
+    }
+}
