@@ -1,0 +1,49 @@
+package io.epochstore.cli;
+
+import com.google.common.net.HostAndPort;
+import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs a ZooKeeper server until the process is terminated. */
+@Command(name = "zookeeper", description = "Run a ZooKeeper server, standalone or as a member of an ensemble.")
+final class ZooKeeperCommand implements Callable<Integer> {
+    @Option(names = "--bind", paramLabel = "HOST", description = "Address to listen on.")
+    private String bindHost = "127.0.0.1";
+
+    @Option(names = "--port", description = "Client port; 0 selects a free one.")
+    private int port = 2181;
+
+    @Option(
+            names = "--data-directory",
+            required = true,
+            paramLabel = "DIRECTORY",
+            description = "Where snapshots and logs are stored.")
+    private Path dataDirectory;
+
+    @Option(
+            names = "--ensemble",
+            split = ",",
+            paramLabel = "HOST:QUORUM_PORT:ELECTION_PORT",
+            description = "All servers of the ensemble, in the same order on each.")
+    private List<String> ensembleServers = new ArrayList<>();
+
+    @Option(names = "--server-id", paramLabel = "N", description = "This server's index in --ensemble, from 1.")
+    private int serverId;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        var ensemble = new EmbeddedZooKeeper.Ensemble(serverId, ensembleServers);
+        try (EmbeddedZooKeeper server =
+                EmbeddedZooKeeper.start(HostAndPort.fromParts(bindHost, port), dataDirectory, ensemble)) {
+            System.out.println("ready " + server.getAddress());
+            Thread.currentThread().join();
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package io.epochstore.server.cluster;
+
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.runtime.Futures;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one member's share of cluster management on one thread: failure detection, election and, while elected, the
+ * controller. Its tick is the node's only periodic timer for cluster work.
+ */
+public final class ClusterAgent implements AutoCloseable {
+    /** The unit of every duration that is counted in ticks. */
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(200);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterAgent.class);
+    private static final int HEARTBEAT_INTERVAL_TICKS = 2;
+
+    private final long self;
+    private final Coordinator coordinator;
+    private final LocalMember localMember;
+    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("cluster-agent").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final CoalescingTask evaluationTask = new CoalescingTask(executor, this::evaluateCluster);
+    private final CoalescingTask heartbeatTask = new CoalescingTask(executor, this::publishHeartbeat);
+    private final FailureDetector detector;
+    private final Controller controller;
+    private PeerHealth ownHealth = PeerHealth.Missing.UNKNOWN;
+    private long tickCount;
+
+    /** The last tick at which this member had no reason to replace the controller. */
+    private long controllerValidTick;
+
+    private volatile boolean writeInProgress;
+
+    /** The node on whose behalf the agent runs. Called on the agent's thread. */
+    public interface LocalMember {
+        /** Advances the timers that count ticks, and returns whether a state in the heartbeat has changed. */
+        boolean onTick();
+
+        /** Sends the node's current state to the members that monitor it, and returns that state. */
+        Heartbeat publishHeartbeat();
+    }
+
+    public ClusterAgent(Member self, Coordinator coordinator, HeartbeatTransport transport, LocalMember localMember) {
+        this.self = self.getIncarnation();
+        this.coordinator = coordinator;
+        this.localMember = localMember;
+        this.detector = new FailureDetector(transport, executor, evaluationTask::schedule);
+        this.controller = new Controller(this.self);
+    }
+
+    public void start() {
+        heartbeatTask.schedule();
+        coordinator.addListener(_ -> evaluationTask.schedule());
+        var tickTask = new CoalescingTask(Runnable::run, this::onTick);
+        var _ = executor.scheduleWithFixedDelay(tickTask::schedule, 0, TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Publishes a heartbeat now, because a state in it has changed. Thread-safe. */
+    public void requestHeartbeat() {
+        heartbeatTask.schedule();
+    }
+
+    @Override
+    public void close() {
+        CompletableFuture<Void> stopped = CompletableFuture.runAsync(
+                () -> {
+                    detector.setMonitoredPeers(List.of());
+                    executor.shutdownNow();
+                },
+                executor);
+        stopped.join();
+    }
+
+    private void onTick() {
+        tickCount++;
+        coordinator.onTick();
+        boolean stateChanged = localMember.onTick();
+        detector.onTick();
+        if (stateChanged || tickCount % HEARTBEAT_INTERVAL_TICKS == 0) {
+            publishHeartbeat();
+        } else if (coordinator.getView().assignment().getController() != self) {
+            evaluateCluster();
+        }
+    }
+
+    private void publishHeartbeat() {
+        ownHealth = new PeerHealth.Alive(localMember.publishHeartbeat());
+        evaluateCluster();
+    }
+
+    private PeerHealth getHealth(long member) {
+        return member == self ? ownHealth : detector.getHealth(member);
+    }
+
+    private void evaluateCluster() {
+        boolean mayWrite = !writeInProgress && !coordinator.isStale();
+        ClusterView view = coordinator.getView();
+        List<Member> peers = Election.selectMonitoredPeers(view, self);
+        detector.setMonitoredPeers(peers);
+        if (shouldControl(view) && mayWrite) {
+            controller
+                    .planAssignment(view, this::getHealth, System.nanoTime())
+                    .ifPresent(next -> writeAssignment(view, next));
+            return;
+        }
+        for (Member peer : peers) {
+            if (getHealth(peer.getIncarnation()) instanceof PeerHealth.Alive(Heartbeat heartbeat)) {
+                controller.recordCounters(heartbeat);
+            }
+        }
+    }
+
+    private boolean shouldControl(ClusterView view) {
+        long current = view.assignment().getController();
+        if (current == self || !Election.mayClaim(view, self, getHealth(current))) {
+            controllerValidTick = tickCount;
+            return current == self;
+        }
+        return tickCount - controllerValidTick >= Election.getClaimDelayTicks(view, self, this::getHealth);
+    }
+
+    private void writeAssignment(ClusterView view, Assignment next) {
+        writeInProgress = true;
+        Futures.addCallback(
+                coordinator.compareAndSetAssignment(view, next),
+                written -> {
+                    writeInProgress = false;
+                    evaluationTask.schedule();
+                    if (written) {
+                        logMembershipChanges(view, next);
+                    }
+                },
+                _ -> writeInProgress = false);
+    }
+
+    private void logMembershipChanges(ClusterView previous, Assignment next) {
+        if (previous.assignment().getController() != self) {
+            LOG.info("This node is now the controller");
+        }
+        Set<Member> removed = previous.getLiveMembers().stream()
+                .map(MemberEntry::getMember)
+                .collect(Collectors.toCollection(HashSet::new));
+        for (MemberEntry entry : next.getMembersList()) {
+            if (entry.getLive() && !removed.remove(entry.getMember())) {
+                LOG.info("Node {} is live", entry.getMember().getNodeId());
+            }
+        }
+        removed.forEach(member -> LOG.info("Node {} is no longer live", member.getNodeId()));
+    }
+}

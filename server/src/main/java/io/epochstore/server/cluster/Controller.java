@@ -1,0 +1,199 @@
+package io.epochstore.server.cluster;
+
+import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
+
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.HostedContainer;
+import io.epochstore.server.placement.Availability;
+import io.epochstore.server.placement.ContainerPlacement;
+import io.epochstore.server.placement.Placement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the next assignment from the current one and the members' heartbeats. Not thread-safe; does no I/O.
+ *
+ * <p>Its only state is timers and recent reports, which a successor rebuilds, so any member can replace the controller at once.
+ */
+final class Controller {
+    /** Added to each container's load, so that idle containers are spread by count and low rates move nothing. */
+    private static final long BASE_LOAD_BYTES_PER_SECOND = 250_000;
+
+    private static final Duration COLD_START_QUIET_PERIOD = Duration.ofSeconds(2);
+    private static final Duration MAX_COLD_START_DELAY = Duration.ofSeconds(15);
+
+    private final long selfIncarnation;
+    private final MembershipPolicy membership = new MembershipPolicy();
+    private final ContainerTimers handoffTimeouts = new ContainerTimers(Duration.ofSeconds(20));
+    private final ContainerTimers moveCooldowns = new ContainerTimers(Duration.ofSeconds(20));
+    private final ContainerTimers pinTimeouts = new ContainerTimers(Duration.ofMinutes(10));
+
+    /** The last report of each container's latest owner. It outlives that owner, as the hint for its successor. */
+    private final Map<Integer, HostedContainer> latestReports = new HashMap<>();
+
+    private OptionalLong lastJoinNanos = OptionalLong.empty();
+    private OptionalLong coldStartNanos = OptionalLong.empty();
+
+    private record ReportKey(long member, int containerId) {}
+
+    Controller(long selfIncarnation) {
+        this.selfIncarnation = selfIncarnation;
+    }
+
+    /** Returns the assignment to write, which names this member as controller, or empty if no change is due. */
+    Optional<Assignment> planAssignment(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
+        Assignment.Builder next = view.assignment().toBuilder().setController(selfIncarnation);
+        Map<Long, Availability> liveMembers = membership.updateMembers(next, view.registrations(), peers, nowNanos);
+        Map<ReportKey, HostedContainer> reports = collectReports(liveMembers.keySet(), peers);
+        reports.forEach(
+                (key, report) -> applyReport(next.getContainersBuilder(key.containerId()), key.member(), report));
+        for (int containerId = 0; containerId < next.getContainersCount(); containerId++) {
+            ContainerEntry.Builder entry = next.getContainersBuilder(containerId);
+            updateTimers(containerId, entry, nowNanos);
+            // An owner without a session cannot read the assignment, so it will never open the container.
+            if (!view.registrations().containsKey(entry.getOwner())
+                    && peers.apply(entry.getOwner()) instanceof PeerHealth.Alive
+                    && !isServing(entry, reports.get(new ReportKey(entry.getOwner(), containerId)))) {
+                setOwner(entry, entry.getTarget());
+            }
+        }
+        if (!isColdStartPending(view, liveMembers.keySet(), nowNanos)) {
+            placeContainers(next, liveMembers, nowNanos);
+        }
+        if (next.build().equals(view.assignment())) {
+            return Optional.empty();
+        }
+        latestReports.forEach((containerId, report) -> refreshCounters(next.getContainersBuilder(containerId), report));
+        return Optional.of(next.build());
+    }
+
+    /** Keeps the positions and loads in {@code heartbeat}. A standby calls this too, to have hints when it succeeds. */
+    void recordCounters(Heartbeat heartbeat) {
+        for (HostedContainer report : heartbeat.getContainersList()) {
+            if (report.getState() == HostedContainer.State.SERVING) {
+                latestReports.merge(report.getContainerId(), report, Controller::selectLaterReport);
+            }
+        }
+    }
+
+    private Map<ReportKey, HostedContainer> collectReports(Set<Long> liveMembers, LongFunction<PeerHealth> peers) {
+        Map<ReportKey, HostedContainer> reports = new HashMap<>();
+        for (long member : liveMembers) {
+            if (peers.apply(member) instanceof PeerHealth.Alive(Heartbeat heartbeat)) {
+                recordCounters(heartbeat);
+                heartbeat
+                        .getContainersList()
+                        .forEach(report -> reports.put(new ReportKey(member, report.getContainerId()), report));
+            }
+        }
+        return reports;
+    }
+
+    private static HostedContainer selectLaterReport(HostedContainer previous, HostedContainer received) {
+        return received.getPosition().getEpoch() >= previous.getPosition().getEpoch() ? received : previous;
+    }
+
+    /** Records a completed takeover, cancels a failed handoff, and adopts an owner that the assignment has lost. */
+    private static void applyReport(ContainerEntry.Builder entry, long member, HostedContainer report) {
+        if (isServing(entry, report)) {
+            if (member == entry.getTarget() || entry.getOwner() == NO_MEMBER) {
+                entry.setOwner(member).clearTarget();
+            }
+            if (member == entry.getOwner()) {
+                entry.setEpoch(report.getPosition().getEpoch()).setServing(true);
+            }
+        } else if (report.getState() == HostedContainer.State.FAILED && member == entry.getTarget()) {
+            entry.clearTarget();
+        }
+    }
+
+    private static boolean isServing(ContainerEntry.Builder entry, @Nullable HostedContainer report) {
+        return report != null
+                && report.getState() == HostedContainer.State.SERVING
+                && report.getPosition().getEpoch() >= entry.getEpoch();
+    }
+
+    private void updateTimers(int containerId, ContainerEntry.Builder entry, long nowNanos) {
+        if (entry.getTarget() == NO_MEMBER) {
+            handoffTimeouts.clear(containerId);
+            if (entry.getPinned() && pinTimeouts.pollExpired(containerId, nowNanos)) {
+                entry.setPinned(false);
+            }
+        } else {
+            pinTimeouts.clear(containerId);
+            moveCooldowns.restart(containerId, nowNanos);
+            if (handoffTimeouts.pollExpired(containerId, nowNanos)) {
+                entry.clearTarget();
+            }
+        }
+    }
+
+    /**
+     * Returns whether members are still joining a cluster in which no container had a live owner. Placing now would
+     * give every container to the first member and then move most of them.
+     */
+    private boolean isColdStartPending(ClusterView view, Set<Long> liveMembers, long nowNanos) {
+        long alreadyLiveCount = view.getLiveMembers().stream()
+                .filter(entry -> liveMembers.contains(entry.getMember().getIncarnation()))
+                .count();
+        if (alreadyLiveCount < liveMembers.size()) {
+            lastJoinNanos = OptionalLong.of(nowNanos);
+        }
+        if (lastJoinNanos.isEmpty() || nowNanos - lastJoinNanos.getAsLong() >= COLD_START_QUIET_PERIOD.toNanos()) {
+            coldStartNanos = OptionalLong.empty();
+        } else if (coldStartNanos.isEmpty()
+                && view.assignment().getContainersList().stream()
+                        .noneMatch(entry -> liveMembers.contains(entry.getOwner()))) {
+            coldStartNanos = OptionalLong.of(nowNanos);
+        }
+        return coldStartNanos.isPresent() && nowNanos - coldStartNanos.getAsLong() < MAX_COLD_START_DELAY.toNanos();
+    }
+
+    private void placeContainers(Assignment.Builder next, Map<Long, Availability> liveMembers, long nowNanos) {
+        List<ContainerPlacement> current = new ArrayList<>();
+        for (ContainerEntry.Builder entry : next.getContainersBuilderList()) {
+            int containerId = current.size();
+            HostedContainer report = latestReports.get(containerId);
+            long load = report == null ? entry.getLoadBytesPerSecond() : report.getLoadBytesPerSecond();
+            boolean movable =
+                    entry.getServing() && !entry.getPinned() && !moveCooldowns.isRunning(containerId, nowNanos);
+            current.add(new ContainerPlacement(
+                    containerId,
+                    entry.getOwner(),
+                    entry.getTarget(),
+                    (double) (BASE_LOAD_BYTES_PER_SECOND + load),
+                    movable));
+        }
+        for (ContainerPlacement placement : Placement.planPlacement(current, liveMembers)) {
+            ContainerEntry.Builder entry = next.getContainersBuilder(placement.containerId());
+            if (placement.owner() != entry.getOwner()) {
+                setOwner(entry, placement.owner());
+            }
+            entry.setTarget(placement.target());
+        }
+    }
+
+    /** Replaces the owner without a handoff. The raised epoch makes the new route supersede the old one. */
+    private static void setOwner(ContainerEntry.Builder entry, long owner) {
+        if (entry.getServing()) {
+            entry.setEpoch(entry.getEpoch() + 1).setServing(false);
+        }
+        entry.setOwner(owner).clearTarget().setPinned(false);
+    }
+
+    private static void refreshCounters(ContainerEntry.Builder entry, HostedContainer report) {
+        if (report.getPosition().getEpoch() >= entry.getHint().getEpoch()) {
+            entry.setHint(report.getPosition()).setLoadBytesPerSecond(report.getLoadBytesPerSecond());
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package io.epochstore.server.cluster;
+
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+
+/**
+ * The rules by which a member replaces a failed controller. The claim is a compare-and-set of the assignment, so it
+ * has one winner, fences the old controller's writes, and does not wait for a session to expire.
+ */
+final class Election {
+    /** Members besides the controller that monitor everyone, so that they can act as soon as they succeed it. */
+    private static final int STANDBY_COUNT = 2;
+
+    private static final int MAX_CLAIM_DELAY_TICKS = 3;
+
+    private Election() {}
+
+    /** Returns the peers that {@code self} monitors: all of them for the controller and standbys, else the controller. */
+    static List<Member> selectMonitoredPeers(ClusterView view, long self) {
+        long controller = view.assignment().getController();
+        boolean monitorsAll = self == controller
+                || streamSuccessors(view).limit(STANDBY_COUNT).anyMatch(member -> member == self);
+        return view.assignment().getMembersList().stream()
+                .map(MemberEntry::getMember)
+                .filter(member ->
+                        member.getIncarnation() != self && (monitorsAll || member.getIncarnation() == controller))
+                .toList();
+    }
+
+    /** Returns whether {@code self} may replace the controller, whose health it observes as {@code controllerHealth}. */
+    static boolean mayClaim(ClusterView view, long self, PeerHealth controllerHealth) {
+        long controller = view.assignment().getController();
+        if (controllerHealth.equals(PeerHealth.Missing.SILENT)
+                && view.registrations().containsKey(controller)) {
+            // A member that the controller cannot hear either is probably the partitioned side.
+            return streamSuccessors(view).anyMatch(member -> member == self);
+        }
+        return controllerHealth.isFailed() || view.findMember(controller).isEmpty();
+    }
+
+    /** Returns how long {@code self} waits for the members that precede it to claim. */
+    static long getClaimDelayTicks(ClusterView view, long self, LongFunction<PeerHealth> peers) {
+        return streamSuccessors(view)
+                .takeWhile(member -> member != self)
+                .filter(member -> !peers.apply(member).isFailed())
+                .limit(MAX_CLAIM_DELAY_TICKS)
+                .count();
+    }
+
+    private static LongStream streamSuccessors(ClusterView view) {
+        return view.getLiveMembers().stream()
+                .mapToLong(entry -> entry.getMember().getIncarnation())
+                .filter(member -> member != view.assignment().getController());
+    }
+}

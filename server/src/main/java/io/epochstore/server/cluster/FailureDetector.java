@@ -1,0 +1,160 @@
+package io.epochstore.server.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.HostedContainer;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.Cancellable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/**
+ * Derives the health of peers from their heartbeat streams. Confined to its executor.
+ *
+ * <p>Silence is counted in ticks of this process and not in elapsed time, so an observer that resumes from a pause
+ * suspects nobody.
+ */
+final class FailureDetector {
+    static final int SILENCE_TICKS = 10;
+
+    /** Extra time for the first heartbeat, which includes connection setup and class loading. */
+    private static final int STARTUP_TICKS = 15;
+
+    /** A stream that ends is reopened at once, so one connection reset is not a failure. */
+    private static final int REFUSAL_COUNT = 2;
+
+    private static final int RECONNECT_INTERVAL_TICKS = 5;
+
+    private final HeartbeatTransport transport;
+    private final Executor executor;
+    private final Runnable onChange;
+    private final Map<Long, PeerMonitor> monitors = new HashMap<>();
+
+    /** Creates a detector that runs {@code onChange} when a peer's health or a state in its heartbeat changes. */
+    FailureDetector(HeartbeatTransport transport, Executor executor, Runnable onChange) {
+        this.transport = transport;
+        this.executor = executor;
+        this.onChange = onChange;
+    }
+
+    PeerHealth getHealth(long incarnation) {
+        PeerMonitor monitor = monitors.get(incarnation);
+        return monitor == null ? PeerHealth.Missing.UNKNOWN : monitor.health;
+    }
+
+    void setMonitoredPeers(List<Member> peers) {
+        Set<Long> obsolete = new HashSet<>(monitors.keySet());
+        for (Member peer : peers) {
+            if (!obsolete.remove(peer.getIncarnation())) {
+                var monitor = new PeerMonitor(peer);
+                monitors.put(peer.getIncarnation(), monitor);
+                monitor.openStream();
+            }
+        }
+        obsolete.forEach(
+                incarnation -> requireNonNull(monitors.remove(incarnation)).closeStream());
+    }
+
+    void onTick() {
+        monitors.values().forEach(PeerMonitor::onTick);
+    }
+
+    /** Returns {@code heartbeat} without the counters that differ in every heartbeat of a busy member. */
+    private static Heartbeat clearCounters(Heartbeat heartbeat) {
+        Heartbeat.Builder states = heartbeat.toBuilder();
+        for (HostedContainer.Builder container : states.getContainersBuilderList()) {
+            container
+                    .clearLoadBytesPerSecond()
+                    .getPositionBuilder()
+                    .clearJournalOffset()
+                    .clearLogOffset();
+        }
+        return states.build();
+    }
+
+    private final class PeerMonitor {
+        private final Member peer;
+        private PeerHealth health = PeerHealth.Missing.UNKNOWN;
+        private Heartbeat latestStates = Heartbeat.getDefaultInstance();
+        private Cancellable stream = () -> {};
+        private long streamGeneration;
+        private long silentTicks = -STARTUP_TICKS;
+        private long closedStreamCount;
+
+        PeerMonitor(Member peer) {
+            this.peer = peer;
+        }
+
+        void onTick() {
+            silentTicks++;
+            if (closedStreamCount >= REFUSAL_COUNT) {
+                if (silentTicks % RECONNECT_INTERVAL_TICKS == 0) {
+                    openStream();
+                }
+            } else if (silentTicks > 0 && silentTicks % SILENCE_TICKS == 0) {
+                setMissing(PeerHealth.Missing.SILENT);
+                // After a partition, a new connection recovers sooner than TCP retransmission does.
+                openStream();
+            }
+        }
+
+        void openStream() {
+            closeStream();
+            long generation = streamGeneration;
+            stream = transport.watchHeartbeats(
+                    peer,
+                    heartbeat -> executeIfCurrent(generation, () -> onHeartbeat(heartbeat)),
+                    () -> executeIfCurrent(generation, this::onStreamClosed));
+        }
+
+        void closeStream() {
+            streamGeneration++;
+            stream.cancel();
+        }
+
+        private void executeIfCurrent(long generation, Runnable action) {
+            executor.execute(() -> {
+                if (generation == streamGeneration) {
+                    action.run();
+                }
+            });
+        }
+
+        private void onHeartbeat(Heartbeat heartbeat) {
+            if (heartbeat.getIncarnation() != peer.getIncarnation()) {
+                closeStream();
+                onStreamClosed();
+                return;
+            }
+            Heartbeat states = clearCounters(heartbeat);
+            boolean changed = health instanceof PeerHealth.Missing || !states.equals(latestStates);
+            silentTicks = 0;
+            closedStreamCount = 0;
+            latestStates = states;
+            health = new PeerHealth.Alive(heartbeat);
+            if (changed) {
+                onChange.run();
+            }
+        }
+
+        private void onStreamClosed() {
+            if (++closedStreamCount < REFUSAL_COUNT) {
+                openStream();
+            } else {
+                setMissing(PeerHealth.Missing.REFUSED);
+            }
+        }
+
+        private void setMissing(PeerHealth.Missing reason) {
+            if (!health.equals(reason)) {
+                health = reason;
+                onChange.run();
+            }
+        }
+    }
+}

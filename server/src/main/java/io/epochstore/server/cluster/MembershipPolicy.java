@@ -1,0 +1,121 @@
+package io.epochstore.server.cluster;
+
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.server.placement.Availability;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongFunction;
+
+/** The controller's rules for admitting, failing and removing members. Not thread-safe. */
+final class MembershipPolicy {
+    private static final Duration INITIAL_PROBATION = Duration.ofSeconds(10);
+    private static final int MAX_PROBATION_DOUBLINGS = 5;
+    private static final Duration FAILURE_HISTORY_RETENTION = Duration.ofMinutes(10);
+
+    /** Keyed by node id, so that a crash loop counts although each process has a new incarnation. */
+    private final Map<String, FailureHistory> failures = new HashMap<>();
+
+    private Set<Long> previouslyLive = Set.of();
+
+    private record FailureHistory(int failureCount, long lastFailureNanos) {
+        /** A first failure has no probation, so a restarted node takes load at once. */
+        boolean isOnProbation(long nowNanos) {
+            return failureCount >= 2
+                    && nowNanos - lastFailureNanos
+                            < (INITIAL_PROBATION.toNanos() << Math.min(failureCount - 2, MAX_PROBATION_DOUBLINGS));
+        }
+    }
+
+    /** Rewrites the members of {@code next}, and returns the availability of the live ones. */
+    Map<Long, Availability> updateMembers(
+            Assignment.Builder next, Map<Long, Member> registrations, LongFunction<PeerHealth> peers, long nowNanos) {
+        failures.values()
+                .removeIf(history -> nowNanos - history.lastFailureNanos() > FAILURE_HISTORY_RETENTION.toNanos());
+        List<MemberEntry> entries = admitMembers(next.getMembersList(), registrations);
+        Connectivity connectivity = Connectivity.measure(entries, peers);
+        Map<Long, Availability> liveMembers = new HashMap<>();
+        next.clearMembers();
+        for (MemberEntry entry : entries) {
+            long incarnation = entry.getMember().getIncarnation();
+            boolean registered = registrations.containsKey(incarnation);
+            PeerHealth health = peers.apply(incarnation);
+            boolean live = isLive(entry, registered, health, connectivity);
+            if (live) {
+                liveMembers.put(incarnation, getAvailability(entry, registered, health, nowNanos));
+            } else if (previouslyLive.contains(incarnation) && !entry.getDraining()) {
+                failures.merge(
+                        entry.getMember().getNodeId(),
+                        new FailureHistory(1, nowNanos),
+                        (history, _) -> new FailureHistory(history.failureCount() + 1, nowNanos));
+            }
+            if (live || registered) {
+                next.addMembers(entry.toBuilder().setLive(live));
+            }
+        }
+        previouslyLive = liveMembers.keySet();
+        return liveMembers;
+    }
+
+    /** Appends the newly registered members, which are not live before their first heartbeat. */
+    private static List<MemberEntry> admitMembers(List<MemberEntry> admitted, Map<Long, Member> registrations) {
+        Map<Long, MemberEntry> entries = new LinkedHashMap<>();
+        admitted.forEach(entry -> entries.put(entry.getMember().getIncarnation(), entry));
+        registrations.forEach((incarnation, member) -> entries.computeIfAbsent(
+                incarnation, _ -> MemberEntry.newBuilder().setMember(member).build()));
+        return List.copyOf(entries.values());
+    }
+
+    /** A lost session alone never fails a member, because a ZooKeeper outage ends every session. */
+    private static boolean isLive(MemberEntry entry, boolean registered, PeerHealth health, Connectivity connectivity) {
+        return switch (health) {
+            case PeerHealth.Alive(Heartbeat heartbeat) ->
+                heartbeat.getStoreHealth() != StoreHealth.UNREACHABLE || !connectivity.anyMemberReachesStore();
+            case PeerHealth.Missing.UNKNOWN -> entry.getLive();
+            case PeerHealth.Missing.SILENT -> entry.getLive() && registered && connectivity.controllerInMinority();
+            case PeerHealth.Missing.REFUSED -> false;
+        };
+    }
+
+    private Availability getAvailability(MemberEntry entry, boolean registered, PeerHealth health, long nowNanos) {
+        if (entry.getDraining()) {
+            return Availability.DRAINING;
+        }
+        FailureHistory history = failures.get(entry.getMember().getNodeId());
+        boolean onProbation = history != null && history.isOnProbation(nowNanos);
+        boolean healthy = reachesStore(health) || health.equals(PeerHealth.Missing.UNKNOWN);
+        return registered && healthy && !onProbation ? Availability.ACCEPTING : Availability.DEGRADED;
+    }
+
+    private static boolean reachesStore(PeerHealth health) {
+        return health instanceof PeerHealth.Alive(Heartbeat heartbeat)
+                && heartbeat.getStoreHealth() == StoreHealth.REACHABLE;
+    }
+
+    /**
+     * Tells the failure of one member from a failure of the store or of the controller's own network.
+     *
+     * @param controllerInMinority more live members are silent than alive
+     */
+    private record Connectivity(boolean controllerInMinority, boolean anyMemberReachesStore) {
+        static Connectivity measure(List<MemberEntry> entries, LongFunction<PeerHealth> peers) {
+            List<PeerHealth> healths = entries.stream()
+                    .filter(MemberEntry::getLive)
+                    .map(entry -> peers.apply(entry.getMember().getIncarnation()))
+                    .toList();
+            long aliveCount =
+                    healths.stream().filter(PeerHealth.Alive.class::isInstance).count();
+            return new Connectivity(
+                    Collections.frequency(healths, PeerHealth.Missing.SILENT) > aliveCount,
+                    healths.stream().anyMatch(MembershipPolicy::reachesStore));
+        }
+    }
+}

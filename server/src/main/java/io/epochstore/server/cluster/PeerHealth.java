@@ -1,0 +1,23 @@
+package io.epochstore.server.cluster;
+
+import io.epochstore.protocol.v1.peer.Heartbeat;
+
+/** What one member has observed of another. */
+sealed interface PeerHealth {
+    /** The peer sent {@code heartbeat} recently. */
+    record Alive(Heartbeat heartbeat) implements PeerHealth {}
+
+    /** Why there is no recent heartbeat. */
+    enum Missing implements PeerHealth {
+        /** The peer is not monitored, or its first heartbeat is not due yet. */
+        UNKNOWN,
+        /** The peer is paused or partitioned, or the observer is partitioned. */
+        SILENT,
+        /** Its address refuses connections or belongs to another process. */
+        REFUSED
+    }
+
+    default boolean isFailed() {
+        return this instanceof Missing missing && missing != Missing.UNKNOWN;
+    }
+}

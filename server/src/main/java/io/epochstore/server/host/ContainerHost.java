@@ -1,0 +1,142 @@
+package io.epochstore.server.host;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Queues;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.TakeoverReport;
+import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.HostedContainer;
+import io.epochstore.protocol.v1.peer.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+
+/** The containers of one node. Thread-safe. */
+public final class ContainerHost implements AutoCloseable {
+    private static final int MAX_TAKEOVER_REPORTS = 4096;
+
+    private final List<ContainerSupervisor> supervisors;
+    private final Queue<TakeoverReport> takeovers =
+            Queues.synchronizedQueue(EvictingQueue.create(MAX_TAKEOVER_REPORTS));
+    private final List<Runnable> stateListeners = new CopyOnWriteArrayList<>();
+
+    /** A container that serves, with its recent ingest rate. */
+    public record ServingContainer(ContainerStatus status, long appendBytesPerSecond) {}
+
+    /** Creates a host that follows the views of the coordinator in {@code context}. */
+    public ContainerHost(HostContext context) {
+        var listener = new SupervisorListener();
+        this.supervisors = IntStream.range(
+                        0, context.coordinator().getView().assignment().getContainersCount())
+                .mapToObj(containerId -> new ContainerSupervisor(containerId, context, listener))
+                .toList();
+        context.coordinator().addListener(view -> {
+            // Routes come first, so that the requests of a closed instance are redirected to its successor.
+            context.routingTable().mergeAssignment(view.assignment());
+            supervisors.forEach(ContainerSupervisor::applyAssignment);
+        });
+    }
+
+    /** Runs {@code listener}, which must not block, whenever a container starts or stops serving. */
+    public void addStateListener(Runnable listener) {
+        stateListeners.add(listener);
+    }
+
+    public int getContainerCount() {
+        return supervisors.size();
+    }
+
+    /** Throws {@link RequestException} unless the cluster has a container with {@code containerId}. */
+    public void validateContainerId(int containerId) {
+        if (containerId < 0 || containerId >= supervisors.size()) {
+            throw new RequestException(
+                    ErrorReason.INVALID_ARGUMENT,
+                    "container id " + containerId + " is outside the range 0 to " + (supervisors.size() - 1));
+        }
+    }
+
+    /** Returns the instance that accepts the requests of {@code containerId}, or throws {@link RequestException}. */
+    public Container getContainer(int containerId) {
+        validateContainerId(containerId);
+        return supervisors.get(containerId).getContainer();
+    }
+
+    /** Seals a container, redirects its clients to {@code target}, and returns the position of the seals. */
+    public CompletableFuture<EpochPosition> handOff(int containerId, Member target) {
+        return supervisors.get(containerId).handOff(target).thenApply(Hints::toPosition);
+    }
+
+    /** Samples the load of each container, and returns the entries of a heartbeat. */
+    public List<HostedContainer> sampleContainers() {
+        List<HostedContainer> reports = new ArrayList<>();
+        for (int containerId = 0; containerId < supervisors.size(); containerId++) {
+            ContainerSupervisor supervisor = supervisors.get(containerId);
+            if (supervisor.hasOpenFailure()) {
+                reports.add(HostedContainer.newBuilder()
+                        .setContainerId(containerId)
+                        .setState(HostedContainer.State.FAILED)
+                        .build());
+            } else {
+                supervisor.getTenure().flatMap(ContainerHost::sampleContainer).ifPresent(reports::add);
+            }
+        }
+        return reports;
+    }
+
+    public List<ServingContainer> getServingContainers() {
+        return supervisors.stream()
+                .flatMap(supervisor -> supervisor.getTenure().stream())
+                .flatMap(tenure -> tenure
+                        .getServingStatus()
+                        .map(status -> new ServingContainer(status, tenure.sampleAppendRate(status)))
+                        .stream())
+                .toList();
+    }
+
+    /** Returns the most recent takeovers, oldest first. */
+    public List<TakeoverReport> getTakeovers() {
+        return List.copyOf(takeovers);
+    }
+
+    /** Opens no further container, and seals those that serve. */
+    public CompletableFuture<Void> sealContainers() {
+        supervisors.forEach(ContainerSupervisor::stopOpening);
+        return CompletableFuture.allOf(
+                supervisors.stream().map(ContainerSupervisor::sealInstance).toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Closes every container without a store request. */
+    @Override
+    public void close() {
+        supervisors.forEach(ContainerSupervisor::stopOpening);
+        supervisors.forEach(ContainerSupervisor::closeInstance);
+    }
+
+    private static Optional<HostedContainer> sampleContainer(Tenure tenure) {
+        return tenure.getServingStatus()
+                .map(status -> HostedContainer.newBuilder()
+                        .setContainerId(status.containerId())
+                        .setState(HostedContainer.State.SERVING)
+                        .setPosition(Hints.toPosition(status.hint()))
+                        .setLoadBytesPerSecond(tenure.sampleLoad(status))
+                        .build());
+    }
+
+    private final class SupervisorListener implements ContainerSupervisor.Listener {
+        @Override
+        public void onTakeover(TakeoverReport report) {
+            takeovers.add(report);
+        }
+
+        @Override
+        public void onStateChange() {
+            stateListeners.forEach(Runnable::run);
+        }
+    }
+}

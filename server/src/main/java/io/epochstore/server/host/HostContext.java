@@ -1,0 +1,15 @@
+package io.epochstore.server.host;
+
+import io.epochstore.core.api.ContainerFactory;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.cluster.Coordinator;
+
+/** What the container supervisors of one node share. */
+public record HostContext(
+        Member self,
+        ContainerFactory factory,
+        Coordinator coordinator,
+        HandoffTransport transport,
+        RoutingTable routingTable,
+        Scheduler scheduler) {}

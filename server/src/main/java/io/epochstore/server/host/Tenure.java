@@ -1,0 +1,45 @@
+package io.epochstore.server.host;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import java.util.Optional;
+
+/** One container instance on this node, with its measured load. Thread-safe. */
+final class Tenure {
+    /** The fixed cost of an append, as the payload size that costs about the same. */
+    private static final int APPEND_OVERHEAD_BYTES = 1024;
+
+    /** An appended byte crosses the network about this many times as often as a byte that is read. */
+    private static final int READ_COST_DIVISOR = 4;
+
+    private final Container container;
+    private final RateMeter loadMeter;
+    private final RateMeter appendMeter = new RateMeter(0);
+
+    /** Starts from the previous owner's load, so that a container does not appear idle after a move. */
+    Tenure(Container container, long initialLoadBytesPerSecond) {
+        this.container = container;
+        this.loadMeter = new RateMeter(initialLoadBytesPerSecond);
+    }
+
+    Container getContainer() {
+        return container;
+    }
+
+    /** Returns the container's status if it serves. */
+    Optional<ContainerStatus> getServingStatus() {
+        return Optional.of(container.getStatus()).filter(status -> status.state() == ContainerStatus.State.SERVING);
+    }
+
+    long sampleLoad(ContainerStatus status) {
+        sampleAppendRate(status);
+        ContainerStatus.Load load = status.load();
+        return loadMeter.sampleRate(load.appendedBytes()
+                + APPEND_OVERHEAD_BYTES * load.appendCount()
+                + load.readBytes() / READ_COST_DIVISOR);
+    }
+
+    long sampleAppendRate(ContainerStatus status) {
+        return appendMeter.sampleRate(status.load().appendedBytes());
+    }
+}

@@ -1,0 +1,11 @@
+package io.epochstore.server.placement;
+
+/** What placement may do with a live member. A member that has no availability is failed. */
+public enum Availability {
+    /** Keeps its containers and receives more. */
+    ACCEPTING,
+    /** Keeps its containers, is not balanced, and receives more only if no member is {@link #ACCEPTING}. */
+    DEGRADED,
+    /** Hands off its containers and receives none. */
+    DRAINING
+}

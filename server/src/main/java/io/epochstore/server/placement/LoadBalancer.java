@@ -1,0 +1,154 @@
+package io.epochstore.server.placement;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Plans the handoffs that bring members' loads into a band around the mean.
+ *
+ * <p>Every transfer strictly lowers the sum of squared member loads, so under constant load the placement cannot
+ * cycle. Inside the band nothing moves, which absorbs measurement noise.
+ */
+final class LoadBalancer {
+    private static final double OVERLOAD_RATIO = 1.25;
+    private static final double UNDERLOAD_RATIO = 0.65;
+
+    /** The destination must end this share of the mean below the source's former load. */
+    private static final double MIN_GAIN_RATIO = 0.1;
+
+    /** A transfer below this share of the source's mean container load is not worth a takeover. */
+    private static final double MIN_TRANSFER_RATIO = 0.125;
+
+    /** Sorted by ascending load. */
+    private final List<MemberLoad> members;
+
+    private final double meanLoad;
+    private final List<ContainerPlacement> handoffs = new ArrayList<>();
+
+    /** Moves {@code container} to {@code destination}, and {@code returned} in the other direction. */
+    private record Transfer(
+            MemberLoad source,
+            MemberLoad destination,
+            ContainerPlacement container,
+            List<ContainerPlacement> returned,
+            double netLoad) {
+        double getResultingMaxLoad() {
+            return Math.max(source.getLoad() - netLoad, destination.getLoad() + netLoad);
+        }
+    }
+
+    LoadBalancer(Collection<MemberLoad> members) {
+        this.members = new ArrayList<>(members);
+        this.meanLoad =
+                members.stream().mapToDouble(MemberLoad::getLoad).average().orElseThrow();
+    }
+
+    /** Returns the containers to move, with their targets. Terminates because a container moves at most once. */
+    List<ContainerPlacement> planHandoffs() {
+        for (Optional<Transfer> next = findTransfer(); next.isPresent(); next = findTransfer()) {
+            Transfer transfer = next.get();
+            moveContainer(transfer.container(), transfer.source(), transfer.destination());
+            transfer.returned()
+                    .forEach(container -> moveContainer(container, transfer.destination(), transfer.source()));
+        }
+        return handoffs;
+    }
+
+    private Optional<Transfer> findTransfer() {
+        members.sort(MemberLoad.BY_LOAD);
+        MemberLoad leastLoaded = members.getFirst();
+        if (leastLoaded.getHandoffCapacity() == 0) {
+            return Optional.empty();
+        }
+        boolean underloaded = leastLoaded.getLoad() < UNDERLOAD_RATIO * computeMeanLoadWithoutHotMembers();
+        for (MemberLoad source : members.subList(1, members.size()).reversed()) {
+            Optional<Transfer> transfer = Optional.empty();
+            if (hasHotContainer(source)) {
+                transfer = findEviction(source, leastLoaded);
+            } else if (source.getLoad() > OVERLOAD_RATIO * meanLoad) {
+                transfer = findSingleMove(source, leastLoaded).or(() -> findExchange(source));
+            } else if (underloaded) {
+                transfer = findSingleMove(source, leastLoaded);
+            }
+            if (transfer.isPresent()) {
+                return transfer;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean hasHotContainer(MemberLoad member) {
+        return member.getMaxContainerLoad() > meanLoad;
+    }
+
+    private double computeMeanLoadWithoutHotMembers() {
+        return members.stream()
+                .filter(member -> !hasHotContainer(member))
+                .mapToDouble(MemberLoad::getLoad)
+                .average()
+                .orElse(0);
+    }
+
+    /** Frees a member for its hot container by moving the others, whose stall affects fewer appends. */
+    private static Optional<Transfer> findEviction(MemberLoad source, MemberLoad destination) {
+        return source.getMovableContainers().stream()
+                .filter(container -> !source.isMostLoadedContainer(container))
+                .findFirst()
+                .map(container -> new Transfer(source, destination, container, List.of(), container.load()));
+    }
+
+    private Optional<Transfer> findSingleMove(MemberLoad source, MemberLoad destination) {
+        return selectBestTransfer(source.getMovableContainers().stream()
+                .map(container -> new Transfer(source, destination, container, List.of(), container.load())));
+    }
+
+    /** Relieves a source whose containers are each too large for any destination. */
+    private Optional<Transfer> findExchange(MemberLoad source) {
+        List<ContainerPlacement> candidates = source.getMovableContainers();
+        return selectBestTransfer(members.stream()
+                .filter(destination -> destination.getLoad() < meanLoad && destination.getHandoffCapacity() > 0)
+                .flatMap(destination ->
+                        candidates.stream().map(container -> createExchange(source, destination, container))));
+    }
+
+    private Transfer createExchange(MemberLoad source, MemberLoad destination, ContainerPlacement container) {
+        double idealNetLoad = (source.getLoad() - destination.getLoad()) / 2;
+        double netLoad = container.load();
+        var returned = new ArrayList<ContainerPlacement>();
+        for (ContainerPlacement candidate : destination.getMovableContainers()) {
+            double excessLoad = netLoad - idealNetLoad;
+            if (returned.size() == source.getHandoffCapacity() || excessLoad < MIN_GAIN_RATIO * meanLoad / 2) {
+                break;
+            }
+            if (candidate.load() < 2 * excessLoad) {
+                returned.add(candidate);
+                netLoad -= candidate.load();
+            }
+        }
+        return new Transfer(source, destination, container, returned, netLoad);
+    }
+
+    private Optional<Transfer> selectBestTransfer(Stream<Transfer> candidates) {
+        return candidates
+                .filter(this::hasSufficientGain)
+                .min(Comparator.comparingDouble(Transfer::getResultingMaxLoad));
+    }
+
+    private boolean hasSufficientGain(Transfer transfer) {
+        MemberLoad source = transfer.source();
+        return transfer.netLoad() >= MIN_TRANSFER_RATIO * source.getLoad() / source.getContainerCount()
+                && transfer.destination().getLoad() + transfer.netLoad()
+                        <= source.getLoad() - MIN_GAIN_RATIO * meanLoad;
+    }
+
+    private void moveContainer(ContainerPlacement container, MemberLoad source, MemberLoad destination) {
+        ContainerPlacement moved = container.withTarget(destination.getMember());
+        source.remove(container);
+        destination.add(moved);
+        handoffs.add(moved);
+    }
+}

@@ -1,0 +1,71 @@
+package io.epochstore.server.placement;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** The containers that one member will own once all handoffs complete. Not thread-safe. */
+final class MemberLoad {
+    static final Comparator<MemberLoad> BY_LOAD =
+            Comparator.comparingDouble(MemberLoad::getLoad).thenComparingLong(MemberLoad::getMember);
+    static final Comparator<ContainerPlacement> BY_DESCENDING_CONTAINER_LOAD = Comparator.comparingDouble(
+                    ContainerPlacement::load)
+            .reversed()
+            .thenComparingInt(ContainerPlacement::containerId);
+
+    private final long member;
+    private final NavigableSet<ContainerPlacement> containers = new TreeSet<>(BY_DESCENDING_CONTAINER_LOAD);
+    private double load;
+    private int incomingHandoffCount;
+
+    MemberLoad(long member) {
+        this.member = member;
+    }
+
+    long getMember() {
+        return member;
+    }
+
+    double getLoad() {
+        return load;
+    }
+
+    int getContainerCount() {
+        return containers.size();
+    }
+
+    double getMaxContainerLoad() {
+        return containers.isEmpty() ? 0 : containers.first().load();
+    }
+
+    boolean isMostLoadedContainer(ContainerPlacement container) {
+        return containers.first().equals(container);
+    }
+
+    /** Returns how many more handoffs to this member may start now. */
+    int getHandoffCapacity() {
+        return Math.max(0, Placement.MAX_INCOMING_HANDOFFS - incomingHandoffCount);
+    }
+
+    /** Returns the containers that balancing may move, by descending load. */
+    List<ContainerPlacement> getMovableContainers() {
+        return containers.stream()
+                .filter(container -> container.movable() && !container.isMoving())
+                .toList();
+    }
+
+    void add(ContainerPlacement container) {
+        containers.add(container);
+        load += container.load();
+        if (container.isMoving()) {
+            incomingHandoffCount++;
+        }
+    }
+
+    /** Removes {@code container}, which is not moving. */
+    void remove(ContainerPlacement container) {
+        containers.remove(container);
+        load -= container.load();
+    }
+}

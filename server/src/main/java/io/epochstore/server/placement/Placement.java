@@ -1,0 +1,110 @@
+package io.epochstore.server.placement;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Computes the next placement of containers: failover first, then drain, then balancing. */
+public final class Placement {
+    /** Bounds the concurrent prefetches of one member, so that they do not lengthen each other's stall. */
+    static final int MAX_INCOMING_HANDOFFS = 8;
+
+    private final List<ContainerPlacement> containers = new ArrayList<>();
+    private final Map<Long, Availability> liveMembers;
+    private final Map<Long, MemberLoad> destinations = new TreeMap<>();
+
+    private Placement(List<ContainerPlacement> current, Map<Long, Availability> liveMembers) {
+        this.liveMembers = liveMembers;
+        Availability best =
+                liveMembers.containsValue(Availability.ACCEPTING) ? Availability.ACCEPTING : Availability.DEGRADED;
+        liveMembers.forEach((member, availability) -> {
+            if (availability == best) {
+                destinations.put(member, new MemberLoad(member));
+            }
+        });
+        for (ContainerPlacement container : current) {
+            int index = containers.size();
+            checkArgument(
+                    container.containerId() == index, "container %s is at index %s", container.containerId(), index);
+            ContainerPlacement repaired = removeFailedMembers(container);
+            containers.add(repaired);
+            MemberLoad destination = destinations.get(repaired.getEventualOwner());
+            if (destination != null) {
+                destination.add(repaired);
+            }
+        }
+    }
+
+    /**
+     * Returns {@code current} with new owners for the containers that have no live one, and new handoff targets. A
+     * live owner loses a container only through a handoff.
+     *
+     * @param current indexed by container id
+     * @param liveMembers every member that is not failed
+     */
+    public static List<ContainerPlacement> planPlacement(
+            List<ContainerPlacement> current, Map<Long, Availability> liveMembers) {
+        var placement = new Placement(current, liveMembers);
+        if (!placement.destinations.isEmpty()) {
+            boolean assigned = placement.assignUnownedContainers();
+            placement.drainMembers();
+            // A container that this round assigned is not open yet, so it cannot be handed off.
+            if (!assigned && liveMembers.containsValue(Availability.ACCEPTING)) {
+                placement.balanceLoad();
+            }
+        }
+        return List.copyOf(placement.containers);
+    }
+
+    private ContainerPlacement removeFailedMembers(ContainerPlacement container) {
+        long target = liveMembers.containsKey(container.target()) ? container.target() : NO_MEMBER;
+        return liveMembers.containsKey(container.owner()) ? container.withTarget(target) : container.withOwner(target);
+    }
+
+    private boolean assignUnownedContainers() {
+        List<ContainerPlacement> unowned = selectByDescendingLoad(container -> container.owner() == NO_MEMBER);
+        for (ContainerPlacement container : unowned) {
+            MemberLoad destination = Collections.min(destinations.values(), MemberLoad.BY_LOAD);
+            addToMember(container.withOwner(destination.getMember()), destination);
+        }
+        return !unowned.isEmpty();
+    }
+
+    private void drainMembers() {
+        for (ContainerPlacement container : selectByDescendingLoad(this::awaitsDrain)) {
+            MemberLoad destination = Collections.min(destinations.values(), MemberLoad.BY_LOAD);
+            if (destination.getHandoffCapacity() == 0) {
+                return;
+            }
+            addToMember(container.withTarget(destination.getMember()), destination);
+        }
+    }
+
+    private boolean awaitsDrain(ContainerPlacement container) {
+        return !container.isMoving() && liveMembers.get(container.owner()) == Availability.DRAINING;
+    }
+
+    private void balanceLoad() {
+        for (ContainerPlacement moved : new LoadBalancer(destinations.values()).planHandoffs()) {
+            containers.set(moved.containerId(), moved);
+        }
+    }
+
+    private void addToMember(ContainerPlacement container, MemberLoad destination) {
+        containers.set(container.containerId(), container);
+        destination.add(container);
+    }
+
+    private List<ContainerPlacement> selectByDescendingLoad(Predicate<ContainerPlacement> predicate) {
+        return containers.stream()
+                .filter(predicate)
+                .sorted(MemberLoad.BY_DESCENDING_CONTAINER_LOAD)
+                .toList();
+    }
+}

@@ -1,0 +1,175 @@
+package io.epochstore.server.rpc;
+
+import static io.epochstore.server.rpc.Calls.completeCall;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.protocol.v1.AdminResponse;
+import io.epochstore.protocol.v1.AdminServiceGrpc;
+import io.epochstore.protocol.v1.ContainerReport;
+import io.epochstore.protocol.v1.DrainNodeRequest;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.GetClusterStatusRequest;
+import io.epochstore.protocol.v1.GetClusterStatusResponse;
+import io.epochstore.protocol.v1.GetNodeStatusRequest;
+import io.epochstore.protocol.v1.MoveContainerRequest;
+import io.epochstore.protocol.v1.MoveContainerResponse;
+import io.epochstore.protocol.v1.NodeReport;
+import io.epochstore.protocol.v1.RunMaintenanceRequest;
+import io.epochstore.protocol.v1.SetRetentionPausedRequest;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.runtime.Futures;
+import io.epochstore.server.cluster.ClusterOperations;
+import io.epochstore.server.cluster.ClusterView;
+import io.epochstore.server.cluster.CoordinationException;
+import io.epochstore.server.host.ContainerHost;
+import io.epochstore.server.host.HostContext;
+import io.epochstore.server.host.RequestException;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The operator API. Status calls answer from memory. Thread-safe. */
+public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
+    private final String clusterId;
+    private final HostContext context;
+    private final ContainerHost host;
+    private final RequestRouter router;
+    private final ClusterOperations operations;
+
+    public AdminService(String clusterId, HostContext context, ContainerHost host, RequestRouter router) {
+        this.clusterId = clusterId;
+        this.context = context;
+        this.host = host;
+        this.router = router;
+        this.operations = new ClusterOperations(context.coordinator());
+    }
+
+    @Override
+    public void getClusterStatus(GetClusterStatusRequest request, StreamObserver<GetClusterStatusResponse> responses) {
+        if (context.coordinator().isStale()) {
+            responses.onError(Status.UNAVAILABLE
+                    .withDescription("ZooKeeper is unreachable")
+                    .asRuntimeException());
+            return;
+        }
+        ClusterView view = context.coordinator().getView();
+        GetClusterStatusResponse.Builder status = GetClusterStatusResponse.newBuilder()
+                .setClusterId(clusterId)
+                .setContainerCount(host.getContainerCount())
+                .addAllRoutes(context.routingTable().getRoutes().values())
+                .setRetentionPaused(view.assignment().getRetentionPaused());
+        view.findMember(view.assignment().getController())
+                .map(Member::getNodeId)
+                .ifPresent(status::setControllerNodeId);
+        for (MemberEntry entry : view.getLiveMembers()) {
+            status.addNodesBuilder()
+                    .setNodeId(entry.getMember().getNodeId())
+                    .setAddress(entry.getMember().getClientAddress())
+                    .setDraining(entry.getDraining());
+        }
+        completeCall(responses, status.build());
+    }
+
+    @Override
+    public void getNodeStatus(GetNodeStatusRequest request, StreamObserver<NodeReport> responses) {
+        MemoryBudget budget = context.factory().getAppendBudget();
+        NodeReport.Builder report = NodeReport.newBuilder()
+                .setNodeId(context.self().getNodeId())
+                .setMemoryUsedBytes(budget.getUsedBytes())
+                .setMemoryBudgetBytes(budget.getCapacityBytes())
+                .addAllTakeovers(host.getTakeovers());
+        host.getServingContainers().forEach(container -> report.addContainers(toReport(container)));
+        completeCall(responses, report.build());
+    }
+
+    @Override
+    public void moveContainer(MoveContainerRequest request, StreamObserver<MoveContainerResponse> responses) {
+        MoveContainerResponse.Builder response = MoveContainerResponse.newBuilder();
+        Supplier<MoveContainerResponse> operation = () -> {
+            host.validateContainerId(request.getContainerId());
+            operations.moveContainer(request.getContainerId(), request.getTargetNodeId());
+            context.routingTable().findRoute(request.getContainerId()).ifPresent(response::setRoute);
+            return response.build();
+        };
+        forkOperation(operation, error -> response.setError(error).build(), responses);
+    }
+
+    @Override
+    public void drainNode(DrainNodeRequest request, StreamObserver<AdminResponse> responses) {
+        forkAction(() -> operations.drainNode(request.getNodeId()), responses);
+    }
+
+    @Override
+    public void setRetentionPaused(SetRetentionPausedRequest request, StreamObserver<AdminResponse> responses) {
+        forkAction(() -> operations.setRetentionPaused(request.getPaused()), responses);
+    }
+
+    @Override
+    public void runMaintenance(RunMaintenanceRequest request, StreamObserver<AdminResponse> responses) {
+        router.dispatchRequest(
+                request.getContainerId(),
+                container -> startMaintenance(container, request),
+                _ -> completeCall(responses, AdminResponse.getDefaultInstance()),
+                error -> completeCall(responses, toResponse(error)));
+    }
+
+    private static CompletableFuture<Void> startMaintenance(Container container, RunMaintenanceRequest request) {
+        return switch (request.getTask()) {
+            case COMPACT -> container.compactNow();
+            case COLLECT -> container.collectNow();
+            case AUDIT -> container.auditNow(request.getMinimumEpoch());
+            case TASK_UNSPECIFIED, UNRECOGNIZED ->
+                throw new RequestException(
+                        ErrorReason.INVALID_ARGUMENT, "task " + request.getTaskValue() + " is unknown");
+        };
+    }
+
+    private void forkAction(Runnable action, StreamObserver<AdminResponse> responses) {
+        Supplier<AdminResponse> operation = () -> {
+            action.run();
+            return AdminResponse.getDefaultInstance();
+        };
+        forkOperation(operation, AdminService::toResponse, responses);
+    }
+
+    private <T> void forkOperation(
+            Supplier<T> operation, Function<ErrorDetail, T> toResponse, StreamObserver<T> responses) {
+        Futures.addCallback(
+                context.scheduler().fork("admin", operation),
+                response -> completeCall(responses, response),
+                failure -> {
+                    if (failure instanceof CoordinationException) {
+                        responses.onError(Status.UNAVAILABLE
+                                .withDescription(failure.getMessage())
+                                .asRuntimeException());
+                    } else {
+                        completeCall(responses, toResponse.apply(Errors.toError(failure)));
+                    }
+                });
+    }
+
+    private static AdminResponse toResponse(ErrorDetail error) {
+        return AdminResponse.newBuilder().setError(error).build();
+    }
+
+    private static ContainerReport toReport(ContainerHost.ServingContainer container) {
+        ContainerStatus.Backlog backlog = container.status().backlog();
+        return ContainerReport.newBuilder()
+                .setContainerId(container.status().containerId())
+                .setEpoch(container.status().epoch())
+                .setAppendBytesPerSecond(container.appendBytesPerSecond())
+                .setLiveLogChunkCount(backlog.liveLogChunks())
+                .setLiveLogBytes(backlog.liveLogBytes())
+                .setPackChunkCount(backlog.packCount())
+                .setGarbageChunkCount(backlog.garbageChunks())
+                .setTableChunkCount(backlog.tableChunks())
+                .setRetentionPaused(backlog.retentionPaused())
+                .build();
+    }
+}

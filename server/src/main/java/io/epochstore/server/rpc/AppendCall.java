@@ -1,0 +1,179 @@
+package io.epochstore.server.rpc;
+
+import static io.epochstore.protocol.Routing.getContainerOfSegment;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableLongArray;
+import io.epochstore.core.api.Append;
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.api.Outcome;
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.AppendHeader;
+import io.epochstore.protocol.v1.AppendReply;
+import io.epochstore.protocol.v1.AppendRequest;
+import io.epochstore.protocol.v1.AppendResponse;
+import io.epochstore.runtime.Futures;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+
+/**
+ * One {@code Append} stream. It reads the next request only while the node's append budget is available and the client
+ * reads its replies, so HTTP/2 flow control slows the writers. It never waits for one container.
+ */
+final class AppendCall implements StreamObserver<AppendRequest> {
+    private final RequestRouter router;
+    private final MemoryBudget appendBudget;
+    private final Executor flushExecutor;
+    private final ResponseStream<AppendResponse> responses;
+
+    // Guarded by this.
+    private final List<AppendReply> unsentReplies = new ArrayList<>();
+    private long unansweredCount;
+    private boolean halfClosed;
+
+    /** {@code flushExecutor} runs a task after the current one, so that one response carries a commit's replies. */
+    AppendCall(
+            RequestRouter router,
+            MemoryBudget appendBudget,
+            Executor flushExecutor,
+            StreamObserver<AppendResponse> observer) {
+        this.router = router;
+        this.appendBudget = appendBudget;
+        this.flushExecutor = flushExecutor;
+        this.responses = new ResponseStream<>(observer, Calls.CONTROL_BUFFER_BYTES);
+        responses.enableManualFlowControl();
+        responses.requestNext();
+    }
+
+    @Override
+    public void onNext(AppendRequest request) {
+        Status status = validateFraming(request);
+        if (!status.isOk()) {
+            responses.finishCall(status);
+            return;
+        }
+        synchronized (this) {
+            unansweredCount += request.getAppendsCount();
+        }
+        ByteBuf payload = Payloads.toByteBuf(request.getPayload());
+        try {
+            Map<Integer, ContainerBatch> batches = new HashMap<>();
+            for (AppendHeader header : request.getAppendsList()) {
+                batches.computeIfAbsent(getContainerOfSegment(header.getSegmentId()), ContainerBatch::new)
+                        .addAppend(header, payload.readSlice(header.getLength()));
+            }
+            batches.values().forEach(batch -> submitBatch(batch, payload));
+        } finally {
+            payload.release();
+        }
+        Futures.addListener(
+                responses.whenReady().thenCompose(_ -> appendBudget.whenAvailable()), responses::requestNext);
+    }
+
+    @Override
+    public void onError(Throwable cancellation) {
+        // The submitted appends still commit, and a retry is deduplicated.
+    }
+
+    @Override
+    public synchronized void onCompleted() {
+        halfClosed = true;
+        flushReplies();
+    }
+
+    private static Status validateFraming(AppendRequest request) {
+        long totalLength = 0;
+        for (AppendHeader header : request.getAppendsList()) {
+            totalLength += Integer.toUnsignedLong(header.getLength());
+        }
+        int payloadSize = request.getPayload().size();
+        return totalLength == payloadSize
+                ? Calls.validateBatchSize(request.getAppendsCount())
+                : Status.INVALID_ARGUMENT.withDescription(
+                        "the append lengths total " + totalLength + " bytes, but the payload has " + payloadSize);
+    }
+
+    private void submitBatch(ContainerBatch batch, ByteBuf payload) {
+        // The callbacks live until the commit, so they must not reference the batch and its payloads.
+        int containerId = batch.containerId;
+        ImmutableLongArray requestIds = batch.requestIds.build();
+        router.dispatchRequest(
+                containerId,
+                container -> container.append(batch.appends, payload.retain()::release),
+                outcomes -> addReplies(requestIds, index -> toReply(containerId, outcomes.get(index))),
+                error -> addReplies(requestIds, _ -> AppendReply.newBuilder().setError(error)));
+    }
+
+    private AppendReply.Builder toReply(int containerId, Outcome<Long> outcome) {
+        AppendReply.Builder reply = AppendReply.newBuilder();
+        return switch (outcome) {
+            case Outcome.Success(Long offset) -> reply.setOffset(offset);
+            case Outcome.Failure<Long> failure ->
+                reply.setError(router.toError(containerId, failure.code(), failure.message()));
+        };
+    }
+
+    private synchronized void addReplies(ImmutableLongArray requestIds, IntFunction<AppendReply.Builder> replyAtIndex) {
+        if (unsentReplies.isEmpty()) {
+            flushExecutor.execute(this::flushReplies);
+        }
+        for (int index = 0; index < requestIds.length(); index++) {
+            unsentReplies.add(replyAtIndex
+                    .apply(index)
+                    .setRequestId(requestIds.get(index))
+                    .build());
+        }
+    }
+
+    private synchronized void flushReplies() {
+        for (List<AppendReply> replies : Lists.partition(unsentReplies, ProtocolLimits.MAX_BATCH_ITEMS)) {
+            responses.sendResponse(
+                    AppendResponse.newBuilder().addAllReplies(replies).build());
+        }
+        unansweredCount -= unsentReplies.size();
+        unsentReplies.clear();
+        if (halfClosed && unansweredCount == 0) {
+            responses.finishCall(Status.OK);
+        }
+    }
+
+    /** The appends of one request to one container. */
+    private static final class ContainerBatch {
+        private final int containerId;
+        private final List<Append> appends = new ArrayList<>();
+        private final ImmutableLongArray.Builder requestIds = ImmutableLongArray.builder();
+
+        ContainerBatch(int containerId) {
+            this.containerId = containerId;
+        }
+
+        void addAppend(AppendHeader header, ByteBuf payload) {
+            requestIds.add(header.getRequestId());
+            appends.add(new Append(
+                    header.getSegmentId(),
+                    new UUID(header.getWriterIdHigh(), header.getWriterIdLow()),
+                    header.getGeneration(),
+                    header.getSequence(),
+                    header.getAcknowledgedSequence(),
+                    toExpectedOffset(header),
+                    header.getCrc32C(),
+                    payload));
+        }
+
+        /** A negative offset from the client must be refused, and not be mistaken for {@link Append#ANY_OFFSET}. */
+        private static long toExpectedOffset(AppendHeader header) {
+            if (!header.hasExpectedOffset()) {
+                return Append.ANY_OFFSET;
+            }
+            return header.getExpectedOffset() == Append.ANY_OFFSET ? Long.MIN_VALUE : header.getExpectedOffset();
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.epochstore.server.rpc;
+
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.server.cluster.NodeNotFoundException;
+import io.epochstore.server.host.RequestException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Converts failures to the protocol's typed errors. */
+final class Errors {
+    private static final Logger LOG = LoggerFactory.getLogger(Errors.class);
+
+    private Errors() {}
+
+    static ErrorDetail toError(Throwable failure) {
+        String message = String.valueOf(failure.getMessage());
+        return switch (failure) {
+            case ContainerException exception -> toError(exception.getCode(), message);
+            case RequestException exception -> createError(exception.getReason(), message);
+            case NodeNotFoundException _ -> createError(ErrorReason.NODE_NOT_FOUND, message);
+            default -> {
+                LOG.error("A request failed unexpectedly", failure);
+                yield createError(ErrorReason.INTERNAL, failure.toString());
+            }
+        };
+    }
+
+    static ErrorDetail toError(ErrorCode code, String message) {
+        return createError(toReason(code), message);
+    }
+
+    private static ErrorDetail createError(ErrorReason reason, String message) {
+        return ErrorDetail.newBuilder().setReason(reason).setMessage(message).build();
+    }
+
+    private static ErrorReason toReason(ErrorCode code) {
+        return switch (code) {
+            case INVALID_ARGUMENT -> ErrorReason.INVALID_ARGUMENT;
+            case APPEND_TOO_LARGE -> ErrorReason.APPEND_TOO_LARGE;
+            case CHECKSUM_MISMATCH -> ErrorReason.CHECKSUM_MISMATCH;
+            case SEGMENT_NOT_FOUND -> ErrorReason.SEGMENT_NOT_FOUND;
+            case SEGMENT_EXISTS -> ErrorReason.SEGMENT_EXISTS;
+            case SEGMENT_SEALED -> ErrorReason.SEGMENT_SEALED;
+            case OFFSET_TRUNCATED -> ErrorReason.OFFSET_TRUNCATED;
+            case OFFSET_OUT_OF_RANGE -> ErrorReason.OFFSET_OUT_OF_RANGE;
+            case OFFSET_MISMATCH -> ErrorReason.OFFSET_MISMATCH;
+            case SEQUENCE_GAP -> ErrorReason.SEQUENCE_GAP;
+            case OVERLOADED -> ErrorReason.OVERLOADED;
+            case NOT_OWNER -> ErrorReason.NOT_OWNER;
+            case OUTCOME_UNKNOWN -> ErrorReason.OUTCOME_UNKNOWN;
+            case DATA_CORRUPTED -> ErrorReason.DATA_CORRUPTED;
+            case WRITER_NOT_FOUND, WRITER_FENCED -> ErrorReason.WRITER_FENCED;
+            case SEQUENCE_TOO_OLD -> ErrorReason.SEQUENCE_EXPIRED;
+        };
+    }
+}

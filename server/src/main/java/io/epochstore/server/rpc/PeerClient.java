@@ -1,0 +1,109 @@
+package io.epochstore.server.rpc;
+
+import com.google.common.net.HostAndPort;
+import io.epochstore.protocol.ClusterIdInterceptor;
+import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.HandOffRequest;
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
+import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
+import io.epochstore.runtime.Cancellable;
+import io.epochstore.server.cluster.HeartbeatTransport;
+import io.epochstore.server.host.HandoffTransport;
+import io.grpc.Attributes;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.StreamObserver;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls other nodes. Thread-safe. Each call has its own connection, so that its outcome describes the peer now and not
+ * a channel in reconnect backoff.
+ */
+public final class PeerClient implements HeartbeatTransport, HandoffTransport {
+    private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(2);
+
+    private final EventLoops eventLoops;
+    private final InetAddress bindAddress;
+    private final Metadata headers = new Metadata();
+
+    /** Creates a client whose connections originate from {@code bindAddress}, which may be the wildcard address. */
+    public PeerClient(EventLoops eventLoops, InetAddress bindAddress, String clusterId) {
+        this.eventLoops = eventLoops;
+        this.bindAddress = bindAddress;
+        headers.put(ClusterIdInterceptor.CLUSTER_ID_HEADER, clusterId);
+    }
+
+    @Override
+    public Cancellable watchHeartbeats(Member peer, Consumer<Heartbeat> onHeartbeat, Runnable onClosed) {
+        ManagedChannel channel = openChannel(peer);
+        PeerServiceGrpc.newStub(channel)
+                .watchHeartbeats(
+                        WatchHeartbeatsRequest.getDefaultInstance(),
+                        new CallObserver<>(channel, onHeartbeat, _ -> onClosed.run()));
+        return channel::shutdownNow;
+    }
+
+    @Override
+    public CompletableFuture<EpochPosition> requestHandoff(Member owner, HandOffRequest request) {
+        var position = new CompletableFuture<EpochPosition>();
+        ManagedChannel channel = openChannel(owner);
+        PeerServiceGrpc.newStub(channel)
+                .withDeadlineAfter(HANDOFF_TIMEOUT)
+                .handOff(
+                        request,
+                        new CallObserver<>(
+                                channel,
+                                position::complete,
+                                status -> position.completeExceptionally(status.asRuntimeException())));
+        return position;
+    }
+
+    private ManagedChannel openChannel(Member peer) {
+        HostAndPort address = HostAndPort.fromString(peer.getPeerAddress());
+        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
+                .usePlaintext()
+                .directExecutor()
+                .disableRetry()
+                .flowControlWindow(NettyChannelBuilder.DEFAULT_FLOW_CONTROL_WINDOW) // A fixed window needs no pings.
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .localSocketPicker(new NettyChannelBuilder.LocalSocketPicker() {
+                    @Override
+                    public @Nullable SocketAddress createSocketAddress(SocketAddress remote, Attributes attributes) {
+                        return bindAddress.isAnyLocalAddress() ? null : new InetSocketAddress(bindAddress, 0);
+                    }
+                });
+        eventLoops.configureChannel(builder);
+        return builder.build();
+    }
+
+    private record CallObserver<T>(ManagedChannel channel, Consumer<T> onMessage, Consumer<Status> onClosed)
+            implements StreamObserver<T> {
+        @Override
+        public void onNext(T message) {
+            onMessage.accept(message);
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+            channel.shutdownNow();
+            onClosed.accept(Status.fromThrowable(failure));
+        }
+
+        @Override
+        public void onCompleted() {
+            channel.shutdown();
+            onClosed.accept(Status.OK);
+        }
+    }
+}

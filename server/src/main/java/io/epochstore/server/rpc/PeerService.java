@@ -1,0 +1,77 @@
+package io.epochstore.server.rpc;
+
+import static io.epochstore.server.rpc.Calls.completeCall;
+
+import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.HandOffRequest;
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
+import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.cluster.Coordinator;
+import io.epochstore.server.host.ContainerHost;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Serves other nodes: heartbeats for those that monitor this one, and planned handoffs. Thread-safe. */
+public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
+    /** How long the owner's copy of the assignment may lag behind the target's. */
+    private static final Duration ASSIGNMENT_LAG_TIMEOUT = Duration.ofMillis(500);
+
+    private final ContainerHost host;
+    private final Coordinator coordinator;
+    private final Scheduler scheduler;
+    private final Set<ResponseStream<Heartbeat>> monitors = ConcurrentHashMap.newKeySet();
+
+    /** Guarded by this. */
+    private @Nullable Heartbeat latestHeartbeat;
+
+    public PeerService(ContainerHost host, Coordinator coordinator, Scheduler scheduler) {
+        this.host = host;
+        this.coordinator = coordinator;
+        this.scheduler = scheduler;
+    }
+
+    /** Sends {@code heartbeat} to every monitor that is ready for it. */
+    public synchronized void publishHeartbeat(Heartbeat heartbeat) {
+        latestHeartbeat = heartbeat;
+        monitors.stream().filter(ResponseStream::isReady).forEach(monitor -> monitor.sendResponse(heartbeat));
+    }
+
+    @Override
+    public synchronized void watchHeartbeats(WatchHeartbeatsRequest request, StreamObserver<Heartbeat> observer) {
+        var stream = new ResponseStream<>(observer, Calls.CONTROL_BUFFER_BYTES);
+        monitors.add(stream);
+        stream.addTerminationListener(() -> monitors.remove(stream));
+        if (latestHeartbeat != null) {
+            stream.sendResponse(latestHeartbeat);
+        }
+    }
+
+    @Override
+    public void handOff(HandOffRequest request, StreamObserver<EpochPosition> responses) {
+        Futures.addCallback(
+                scheduler.fork("handoff", () -> handOffIfAssigned(request.getContainerId(), request.getTarget())),
+                position -> completeCall(responses, position),
+                failure -> responses.onError(Status.FAILED_PRECONDITION
+                        .withDescription(failure.getMessage())
+                        .asRuntimeException()));
+    }
+
+    private EpochPosition handOffIfAssigned(int containerId, long targetIncarnation) {
+        host.validateContainerId(containerId);
+        Member target = coordinator
+                .awaitView(
+                        view -> view.getContainer(containerId).getTarget() == targetIncarnation, ASSIGNMENT_LAG_TIMEOUT)
+                .flatMap(view -> view.findMember(targetIncarnation))
+                .orElseThrow(() ->
+                        new IllegalStateException("the caller is not the handoff target of container " + containerId));
+        return scheduler.await(host.handOff(containerId, target));
+    }
+}

@@ -1,0 +1,69 @@
+package io.epochstore.server.rpc;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.SegmentStore;
+import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.runtime.Futures;
+import io.epochstore.server.host.ContainerHost;
+import io.epochstore.server.host.RequestException;
+import io.epochstore.server.host.RoutingTable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Finds the local container of a request, and redirects the requests of other containers. Thread-safe. */
+public final class RequestRouter {
+    private final ContainerHost host;
+    private final RoutingTable routingTable;
+
+    public RequestRouter(ContainerHost host, RoutingTable routingTable) {
+        this.host = host;
+        this.routingTable = routingTable;
+    }
+
+    int getContainerOfName(String name) {
+        return Routing.getContainerOfName(name, host.getContainerCount());
+    }
+
+    /** Returns the local instance of {@code containerId}, or throws {@link RequestException}. */
+    SegmentStore getContainer(int containerId) {
+        return host.getContainer(containerId);
+    }
+
+    /** Runs {@code operation} on a container, and calls exactly one of the callbacks, on any thread. */
+    <T> void dispatchRequest(
+            int containerId,
+            Function<Container, CompletableFuture<T>> operation,
+            Consumer<T> onSuccess,
+            Consumer<ErrorDetail> onError) {
+        CompletableFuture<T> result;
+        try {
+            result = operation.apply(host.getContainer(containerId));
+        } catch (RequestException | ContainerException failure) {
+            result = CompletableFuture.failedFuture(failure);
+        }
+        Futures.addCallback(result, onSuccess, failure -> onError.accept(toError(containerId, failure)));
+    }
+
+    ErrorDetail toError(int containerId, Throwable failure) {
+        return addRedirect(containerId, Errors.toError(failure));
+    }
+
+    ErrorDetail toError(int containerId, ErrorCode code, String message) {
+        return addRedirect(containerId, Errors.toError(code, message));
+    }
+
+    private ErrorDetail addRedirect(int containerId, ErrorDetail error) {
+        if (error.getReason() != ErrorReason.NOT_OWNER && error.getReason() != ErrorReason.OUTCOME_UNKNOWN) {
+            return error;
+        }
+        return routingTable
+                .findRoute(containerId)
+                .map(route -> error.toBuilder().setRedirect(route).build())
+                .orElse(error);
+    }
+}

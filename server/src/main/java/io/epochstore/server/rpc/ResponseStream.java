@@ -1,0 +1,88 @@
+package io.epochstore.server.rpc;
+
+import io.epochstore.runtime.Futures;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+
+/** The response side of a streaming call. Thread-safe. It must be created before the service method returns. */
+final class ResponseStream<T> {
+    private final ServerCallStreamObserver<T> observer;
+    private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+
+    // Guarded by this.
+    private CompletableFuture<Boolean> readiness = new CompletableFuture<>();
+    private boolean finished;
+
+    /** Creates a stream that is ready while fewer than {@code maxBufferedBytes} await transmission. */
+    ResponseStream(StreamObserver<T> responseObserver, int maxBufferedBytes) {
+        this.observer = (ServerCallStreamObserver<T>) responseObserver;
+        observer.setOnReadyThreshold(maxBufferedBytes);
+        observer.setOnReadyHandler(() -> signalReadiness(true));
+        observer.setOnCancelHandler(this::signalTermination);
+    }
+
+    /** Serializes {@code response} before it returns. Ignored after the call has ended. */
+    synchronized void sendResponse(T response) {
+        if (!finished) {
+            observer.onNext(response);
+        }
+    }
+
+    boolean isReady() {
+        return observer.isReady();
+    }
+
+    /** Returns a future that completes with true when the stream is ready, or with false when the call has ended. */
+    synchronized CompletableFuture<Boolean> whenReady() {
+        if (termination.isDone()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return observer.isReady() ? CompletableFuture.completedFuture(true) : readiness;
+    }
+
+    /** Runs {@code listener} when the call is finished or cancelled. */
+    void addTerminationListener(Runnable listener) {
+        Futures.addListener(termination, listener);
+    }
+
+    /** Makes the call receive a request only after {@link #requestNext}. */
+    void enableManualFlowControl() {
+        observer.disableAutoRequest();
+    }
+
+    void requestNext() {
+        observer.request(1);
+    }
+
+    /** Ends the call with {@code status}. Idempotent. */
+    void finishCall(Status status) {
+        synchronized (this) {
+            if (finished) {
+                return;
+            }
+            finished = true;
+            if (status.isOk()) {
+                observer.onCompleted();
+            } else {
+                observer.onError(status.asRuntimeException());
+            }
+        }
+        signalTermination();
+    }
+
+    private void signalTermination() {
+        termination.complete(true);
+        signalReadiness(false);
+    }
+
+    private void signalReadiness(boolean ready) {
+        CompletableFuture<Boolean> waiters;
+        synchronized (this) {
+            waiters = readiness;
+            readiness = new CompletableFuture<>();
+        }
+        waiters.complete(ready);
+    }
+}

@@ -1,0 +1,199 @@
+package io.epochstore.server.rpc;
+
+import static io.epochstore.protocol.Routing.getContainerOfSegment;
+import static io.epochstore.server.rpc.Calls.completeCall;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.AppendRequest;
+import io.epochstore.protocol.v1.AppendResponse;
+import io.epochstore.protocol.v1.CreateSegmentRequest;
+import io.epochstore.protocol.v1.DeleteSegmentRequest;
+import io.epochstore.protocol.v1.DeleteSegmentResponse;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.FindOffsetRequest;
+import io.epochstore.protocol.v1.FindOffsetResponse;
+import io.epochstore.protocol.v1.GetSegmentInfoRequest;
+import io.epochstore.protocol.v1.ListSegmentsRequest;
+import io.epochstore.protocol.v1.ListSegmentsResponse;
+import io.epochstore.protocol.v1.OpenWriterRequest;
+import io.epochstore.protocol.v1.OpenWriterResponse;
+import io.epochstore.protocol.v1.ReadRequest;
+import io.epochstore.protocol.v1.ReadResponse;
+import io.epochstore.protocol.v1.RetentionLimits;
+import io.epochstore.protocol.v1.SealSegmentRequest;
+import io.epochstore.protocol.v1.SegmentDescription;
+import io.epochstore.protocol.v1.SegmentResponse;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.protocol.v1.SetRetentionRequest;
+import io.epochstore.protocol.v1.SubscribeRequest;
+import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.protocol.v1.TruncateSegmentRequest;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.host.RequestException;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The data API. Containers validate the arguments; this class checks the limits that only the protocol has. */
+public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplBase {
+    private final RequestRouter router;
+    private final MemoryBudget appendBudget;
+    private final EventLoops eventLoops;
+    private final RangeReadHandler rangeReads;
+
+    public SegmentService(RequestRouter router, MemoryBudget appendBudget, EventLoops eventLoops, Scheduler scheduler) {
+        this.router = router;
+        this.appendBudget = appendBudget;
+        this.eventLoops = eventLoops;
+        this.rangeReads = new RangeReadHandler(router, scheduler);
+    }
+
+    @Override
+    public void createSegment(CreateSegmentRequest request, StreamObserver<SegmentResponse> responses) {
+        respondWithSegment(
+                router.getContainerOfName(request.getName()),
+                container -> container.createSegment(
+                        request.getName(), toPolicy(request.getRetention()), request.getCreationToken()),
+                responses);
+    }
+
+    @Override
+    public void getSegmentInfo(GetSegmentInfoRequest request, StreamObserver<SegmentResponse> responses) {
+        if (request.hasSegmentId()) {
+            long segmentId = request.getSegmentId();
+            respondWithSegment(
+                    getContainerOfSegment(segmentId), container -> container.getSegmentInfo(segmentId), responses);
+        } else {
+            String name = request.getName();
+            respondWithSegment(router.getContainerOfName(name), container -> container.getSegmentInfo(name), responses);
+        }
+    }
+
+    @Override
+    public void sealSegment(SealSegmentRequest request, StreamObserver<SegmentResponse> responses) {
+        long segmentId = request.getSegmentId();
+        respondWithSegment(getContainerOfSegment(segmentId), container -> container.sealSegment(segmentId), responses);
+    }
+
+    @Override
+    public void truncateSegment(TruncateSegmentRequest request, StreamObserver<SegmentResponse> responses) {
+        respondWithSegment(
+                getContainerOfSegment(request.getSegmentId()),
+                container -> container.truncateSegment(request.getSegmentId(), request.getOffset()),
+                responses);
+    }
+
+    @Override
+    public void setRetention(SetRetentionRequest request, StreamObserver<SegmentResponse> responses) {
+        respondWithSegment(
+                getContainerOfSegment(request.getSegmentId()),
+                container -> container.setRetention(request.getSegmentId(), toPolicy(request.getRetention())),
+                responses);
+    }
+
+    @Override
+    public void deleteSegment(DeleteSegmentRequest request, StreamObserver<DeleteSegmentResponse> responses) {
+        router.dispatchRequest(
+                getContainerOfSegment(request.getSegmentId()),
+                container -> container.deleteSegment(request.getSegmentId()),
+                _ -> completeCall(responses, DeleteSegmentResponse.getDefaultInstance()),
+                error -> completeCall(
+                        responses,
+                        DeleteSegmentResponse.newBuilder().setError(error).build()));
+    }
+
+    @Override
+    public void findOffset(FindOffsetRequest request, StreamObserver<FindOffsetResponse> responses) {
+        FindOffsetResponse.Builder response = FindOffsetResponse.newBuilder();
+        router.dispatchRequest(
+                getContainerOfSegment(request.getSegmentId()),
+                container -> container.findOffset(request.getSegmentId(), request.getTimeMillis()),
+                offset -> completeCall(responses, response.setOffset(offset).build()),
+                error -> completeCall(responses, response.setError(error).build()));
+    }
+
+    @Override
+    public void listSegments(ListSegmentsRequest request, StreamObserver<ListSegmentsResponse> responses) {
+        ListSegmentsResponse.Builder response = ListSegmentsResponse.newBuilder();
+        router.dispatchRequest(
+                request.getContainerId(),
+                container -> listPage(container, request),
+                page -> {
+                    page.forEach(segment -> response.addSegments(toDescription(segment)));
+                    response.setHasMore(page.size() == request.getPageSize());
+                    completeCall(responses, response.build());
+                },
+                error -> completeCall(responses, response.setError(error).build()));
+    }
+
+    @Override
+    public void openWriter(OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
+        Status status = Calls.validateBatchSize(request.getWritersCount());
+        if (status.isOk()) {
+            new OpenWriterCall(router, request, responses).start();
+        } else {
+            responses.onError(status.asRuntimeException());
+        }
+    }
+
+    @Override
+    public StreamObserver<AppendRequest> append(StreamObserver<AppendResponse> responses) {
+        return new AppendCall(router, appendBudget, eventLoops::executeAfterCurrentTask, responses);
+    }
+
+    @Override
+    public void read(ReadRequest request, StreamObserver<ReadResponse> responses) {
+        rangeReads.startRead(request, responses);
+    }
+
+    @Override
+    public StreamObserver<SubscribeRequest> subscribe(StreamObserver<SubscribeResponse> responses) {
+        return new SubscribeCall(router, responses);
+    }
+
+    private void respondWithSegment(
+            int containerId,
+            Function<Container, CompletableFuture<SegmentInfo>> operation,
+            StreamObserver<SegmentResponse> responses) {
+        SegmentResponse.Builder response = SegmentResponse.newBuilder();
+        router.dispatchRequest(
+                containerId,
+                operation,
+                segment -> completeCall(
+                        responses, response.setSegment(toDescription(segment)).build()),
+                error -> completeCall(responses, response.setError(error).build()));
+    }
+
+    private static CompletableFuture<List<SegmentInfo>> listPage(Container container, ListSegmentsRequest request) {
+        int pageSize = request.getPageSize();
+        if (pageSize < 1 || pageSize > ProtocolLimits.MAX_LIST_PAGE_SIZE) {
+            throw new RequestException(
+                    ErrorReason.INVALID_ARGUMENT,
+                    "page_size " + pageSize + " is outside the range 1 to " + ProtocolLimits.MAX_LIST_PAGE_SIZE);
+        }
+        return container.listSegments(request.getNamePrefix(), request.getStartAfterName(), pageSize);
+    }
+
+    private static RetentionPolicy toPolicy(RetentionLimits limits) {
+        return new RetentionPolicy(limits.getMaxAgeMillis(), limits.getMaxSizeBytes());
+    }
+
+    private static SegmentDescription toDescription(SegmentInfo segment) {
+        return SegmentDescription.newBuilder()
+                .setSegmentId(segment.segmentId())
+                .setName(segment.name())
+                .setStartOffset(segment.startOffset())
+                .setLength(segment.length())
+                .setSealed(segment.sealed())
+                .setRetention(RetentionLimits.newBuilder()
+                        .setMaxAgeMillis(segment.retention().maxAgeMillis())
+                        .setMaxSizeBytes(segment.retention().maxSizeBytes()))
+                .build();
+    }
+}

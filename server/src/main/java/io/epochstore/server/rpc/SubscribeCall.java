@@ -1,0 +1,247 @@
+package io.epochstore.server.rpc;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.epochstore.protocol.Routing.getContainerOfSegment;
+
+import io.epochstore.core.api.SegmentStore;
+import io.epochstore.core.api.TailEvent;
+import io.epochstore.core.api.TailListener;
+import io.epochstore.core.api.TailSession;
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.SubscribeRequest;
+import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.protocol.v1.SubscriptionLimit;
+import io.epochstore.protocol.v1.SubscriptionStart;
+import io.epochstore.runtime.Futures;
+import io.epochstore.server.host.RequestException;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One {@code Subscribe} stream, with one {@link TailSession} for each container. Thread-safe.
+ *
+ * <p>Nothing is queued for a slow client. While the stream is not ready, its sessions fall behind. A subscription that
+ * reaches its limit is detached from its session, and is attached again at the same offset when the limit rises.
+ */
+final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListener {
+    private static final Logger LOG = LoggerFactory.getLogger(SubscribeCall.class);
+    private static final int MAX_SUBSCRIPTIONS = 1 << 17;
+    private static final int MAX_BUFFERED_BYTES = 4 << 20;
+
+    private final RequestRouter router;
+    private final ResponseStream<SubscribeResponse> responses;
+    private final AtomicBoolean resumePending = new AtomicBoolean();
+
+    // Guarded by this.
+    private final EventBatcher batcher;
+    private final Map<Integer, ContainerSession> sessions = new HashMap<>();
+    private final Map<Long, Subscription> subscriptions = new HashMap<>();
+
+    /** Each attachment has a new id, so that late events of an earlier one are recognized and dropped. */
+    private final Map<Long, Attachment> attachments = new HashMap<>();
+
+    private long lastAttachmentId;
+    private boolean terminated;
+
+    private record ContainerSession(SegmentStore container, TailSession session) {}
+
+    private record Attachment(Subscription subscription, TailSession session) {}
+
+    SubscribeCall(RequestRouter router, StreamObserver<SubscribeResponse> observer) {
+        this.router = router;
+        this.responses = new ResponseStream<>(observer, MAX_BUFFERED_BYTES);
+        this.batcher = new EventBatcher(responses::sendResponse);
+        responses.addTerminationListener(this::closeSessions);
+        responses.enableManualFlowControl();
+        responses.requestNext();
+    }
+
+    @Override
+    public synchronized void onNext(SubscribeRequest request) {
+        Status status = Calls.validateBatchSize(request.getStartsCount());
+        if (!status.isOk() || terminated) {
+            responses.finishCall(status);
+            return;
+        }
+        request.getStartsList().forEach(this::startSubscription);
+        request.getLimitsList().forEach(this::raiseLimit);
+        request.getCancelledSubscriptionIdsList().forEach(this::removeSubscription);
+        batcher.flush();
+        Futures.addListener(responses.whenReady(), responses::requestNext);
+    }
+
+    @Override
+    public void onError(Throwable cancellation) {
+        // The termination listener closes the sessions.
+    }
+
+    @Override
+    public void onCompleted() {
+        responses.finishCall(Status.OK);
+    }
+
+    @Override
+    public boolean isReady() {
+        boolean ready = responses.isReady();
+        if (!ready && !resumePending.getAndSet(true)) {
+            Futures.addListener(responses.whenReady(), this::resumeSessions);
+        }
+        return ready;
+    }
+
+    @Override
+    public synchronized void onEvents(List<TailEvent> events) {
+        try {
+            for (TailEvent event : events) {
+                Attachment attachment = attachments.get(event.subscriptionId());
+                if (attachment != null) {
+                    forwardEvent(attachment.subscription(), event);
+                }
+            }
+            batcher.flush();
+        } catch (RuntimeException defect) {
+            responses.finishCall(Status.INTERNAL.withDescription(defect.toString()));
+            LOG.error("Delivery of subscription events failed", defect);
+        } finally {
+            for (TailEvent event : events) {
+                if (event instanceof TailEvent.Data data) {
+                    data.bytes().release();
+                }
+            }
+        }
+    }
+
+    private void forwardEvent(Subscription subscription, TailEvent event) {
+        switch (event) {
+            case TailEvent.Data data -> forwardData(subscription, data);
+            case TailEvent.EndOfSegment end -> {
+                removeSubscription(subscription.id);
+                batcher.addEndOfSegment(subscription.id, end.length());
+            }
+            case TailEvent.Failed failure ->
+                failSubscription(
+                        subscription, router.toError(subscription.containerId, failure.code(), failure.message()));
+        }
+    }
+
+    private void forwardData(Subscription subscription, TailEvent.Data data) {
+        checkState(
+                data.offset() == subscription.nextOffset,
+                "event offset %s, expected %s",
+                data.offset(),
+                subscription.nextOffset);
+        ByteBuf bytes = data.bytes();
+        for (int index = bytes.readerIndex();
+                index < bytes.writerIndex();
+                index += ProtocolLimits.MAX_READ_RESPONSE_BYTES) {
+            if (subscription.nextOffset >= subscription.limitOffset) {
+                detachSubscription(subscription);
+                return;
+            }
+            int length = Math.min(ProtocolLimits.MAX_READ_RESPONSE_BYTES, bytes.writerIndex() - index);
+            batcher.addData(subscription.id, subscription.nextOffset, Payloads.toByteString(bytes, index, length));
+            subscription.nextOffset += length;
+        }
+    }
+
+    private void startSubscription(SubscriptionStart start) {
+        var subscription = new Subscription(start);
+        removeSubscription(subscription.id);
+        subscriptions.put(subscription.id, subscription);
+        attachSubscription(subscription);
+    }
+
+    private void raiseLimit(SubscriptionLimit limit) {
+        Subscription subscription = subscriptions.get(limit.getSubscriptionId());
+        if (subscription != null) {
+            subscription.limitOffset = Math.max(subscription.limitOffset, limit.getLimitOffset());
+            if (subscription.nextOffset < subscription.limitOffset
+                    && !attachments.containsKey(subscription.attachmentId)) {
+                attachSubscription(subscription);
+            }
+        }
+    }
+
+    private void attachSubscription(Subscription subscription) {
+        try {
+            if (subscriptions.size() > MAX_SUBSCRIPTIONS) {
+                throw new RequestException(
+                        ErrorReason.INVALID_ARGUMENT, "a stream has at most " + MAX_SUBSCRIPTIONS + " subscriptions");
+            }
+            TailSession session = getSession(subscription.containerId);
+            subscription.attachmentId = ++lastAttachmentId;
+            attachments.put(subscription.attachmentId, new Attachment(subscription, session));
+            session.subscribe(subscription.attachmentId, subscription.segmentId, subscription.nextOffset);
+        } catch (RequestException failure) {
+            failSubscription(subscription, router.toError(subscription.containerId, failure));
+        }
+    }
+
+    /** The session of an earlier instance is not closed: that instance fails its subscriptions as it terminates. */
+    private TailSession getSession(int containerId) {
+        SegmentStore container = router.getContainer(containerId);
+        ContainerSession current = sessions.get(containerId);
+        if (current == null || !current.container().equals(container)) {
+            current = new ContainerSession(container, container.openTailSession(this));
+            sessions.put(containerId, current);
+        }
+        return current.session();
+    }
+
+    private void detachSubscription(Subscription subscription) {
+        Attachment attachment = attachments.remove(subscription.attachmentId);
+        if (attachment != null) {
+            attachment.session().unsubscribe(subscription.attachmentId);
+        }
+    }
+
+    private void removeSubscription(long subscriptionId) {
+        Subscription subscription = subscriptions.remove(subscriptionId);
+        if (subscription != null) {
+            detachSubscription(subscription);
+        }
+    }
+
+    private void failSubscription(Subscription subscription, ErrorDetail error) {
+        removeSubscription(subscription.id);
+        batcher.addError(subscription.id, error);
+    }
+
+    private synchronized void resumeSessions() {
+        resumePending.set(false);
+        sessions.values().forEach(entry -> entry.session().resume());
+    }
+
+    private synchronized void closeSessions() {
+        terminated = true;
+        sessions.values().forEach(entry -> entry.session().close());
+        sessions.clear();
+        attachments.clear();
+    }
+
+    private static final class Subscription {
+        private final long id;
+        private final long segmentId;
+        private final int containerId;
+        private long nextOffset;
+        private long limitOffset;
+        private long attachmentId;
+
+        Subscription(SubscriptionStart start) {
+            this.id = start.getSubscriptionId();
+            this.segmentId = start.getSegmentId();
+            this.containerId = getContainerOfSegment(segmentId);
+            this.nextOffset = start.getOffset();
+            this.limitOffset = start.getLimitOffset();
+        }
+    }
+}

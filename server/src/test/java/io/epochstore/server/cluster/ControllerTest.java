@@ -1,0 +1,217 @@
+package io.epochstore.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.HostedContainer;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.StoreHealth;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ControllerTest {
+    private static final int CONTAINER_COUNT = 12;
+
+    private final Controller controller = new Controller(1);
+    private final Map<Long, Member> registrations = new HashMap<>();
+    private final Map<Long, StoreHealth> storeHealths = new HashMap<>();
+    private final Map<Long, PeerHealth.Missing> failures = new HashMap<>();
+    private Assignment assignment = ClusterView.createEmpty(CONTAINER_COUNT).assignment();
+    private HostedContainer.State targetState = HostedContainer.State.SERVING;
+    private long nowNanos;
+
+    @BeforeEach
+    void startMembersOneSecondApart() {
+        for (long member = 1; member <= 3; member++) {
+            registerMember(member, "node-" + member);
+            runForSeconds(1);
+        }
+        runForSeconds(3);
+    }
+
+    @Test
+    void staggeredColdStartOpensEachContainerOnce() {
+        assertThat(assignment.getContainersList()).allMatch(entry -> entry.getServing() && entry.getEpoch() == 1);
+        assertThat(List.of(1L, 2L, 3L)).allMatch(member -> countContainers(member) == 4);
+    }
+
+    @Test
+    void stableClusterCausesNoWrite() {
+        assertThat(controller.planAssignment(createView(), this::getHealth, nowNanos))
+                .isEmpty();
+    }
+
+    @Test
+    void silentMemberFailsOverInOneStepWithHints() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        runStep();
+
+        assertThat(countContainers(2)).isZero();
+        assertThat(assignment.getContainersList())
+                .filteredOn(entry -> !entry.getServing())
+                .hasSize(4)
+                .allMatch(entry -> entry.getEpoch() == 2 && entry.getHint().getEpoch() == 1);
+    }
+
+    @Test
+    void controllerInMinorityWaitsForSessionsToExpire() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        failures.put(3L, PeerHealth.Missing.SILENT);
+        assertNothingMoves();
+
+        registrations.keySet().retainAll(Set.of(1L));
+        runStep();
+        assertThat(countContainers(1)).isEqualTo(CONTAINER_COUNT);
+    }
+
+    @Test
+    void lostSessionsAloneMoveNothing() {
+        registrations.keySet().retainAll(Set.of(1L));
+        assertNothingMoves();
+    }
+
+    @Test
+    void memberWithoutStoreLosesContainersUnlessNoMemberReachesStore() {
+        storeHealths.putAll(Map.of(1L, StoreHealth.SUSPECT, 2L, StoreHealth.UNREACHABLE, 3L, StoreHealth.SUSPECT));
+        assertNothingMoves();
+
+        storeHealths.remove(3L);
+        runStep();
+        assertThat(countContainers(2)).isZero();
+    }
+
+    @Test
+    void secondCrashPutsNodeOnProbation() {
+        crashAndRestart(2, 4, "node-2");
+        assertThat(countContainers(4)).isPositive();
+
+        crashAndRestart(4, 5, "node-2");
+        assertThat(countContainers(5)).isZero();
+        runForSeconds(10);
+        assertThat(countContainers(5)).isPositive();
+    }
+
+    @Test
+    void pinnedContainersStayUntilPinExpires() {
+        moveAllContainers(2);
+        runForSeconds(590);
+        assertThat(countContainers(2)).isEqualTo(8);
+
+        runForSeconds(20);
+        assertThat(countContainers(2)).isLessThanOrEqualTo(5);
+    }
+
+    @Test
+    void failedPrefetchCancelsHandoff() {
+        targetState = HostedContainer.State.FAILED;
+        moveAllContainers(2);
+        runStep();
+
+        assertThat(assignment.getContainersList()).allMatch(entry -> entry.getTarget() == 0 && entry.getEpoch() == 1);
+    }
+
+    @Test
+    void firstHealthySuccessorClaimsWithoutDelay() {
+        assertThat(Election.mayClaim(createView(), 2, getHealth(1))).isFalse();
+        assertThat(Election.mayClaim(createView(), 2, PeerHealth.Missing.SILENT))
+                .isTrue();
+        assertThat(Election.getClaimDelayTicks(createView(), 3, this::getHealth))
+                .isOne();
+
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        assertThat(Election.getClaimDelayTicks(createView(), 3, this::getHealth))
+                .isZero();
+    }
+
+    @Test
+    void partitionedMemberDoesNotReplaceController() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        runStep();
+
+        assertThat(Election.mayClaim(createView(), 2, PeerHealth.Missing.SILENT))
+                .isFalse();
+    }
+
+    private void assertNothingMoves() {
+        List<ContainerEntry> before = assignment.getContainersList();
+        runForSeconds(30);
+        assertThat(assignment.getContainersList()).isEqualTo(before);
+    }
+
+    private void moveAllContainers(long target) {
+        Assignment.Builder next = assignment.toBuilder();
+        next.getContainersBuilderList().stream()
+                .filter(entry -> entry.getOwner() != target)
+                .forEach(entry -> entry.setTarget(target).setPinned(true));
+        assignment = next.build();
+    }
+
+    private void crashAndRestart(long oldIncarnation, long newIncarnation, String nodeId) {
+        failures.put(oldIncarnation, PeerHealth.Missing.REFUSED);
+        runForSeconds(1);
+        registerMember(newIncarnation, nodeId);
+        runForSeconds(1);
+    }
+
+    private void registerMember(long incarnation, String nodeId) {
+        registrations.put(
+                incarnation,
+                Member.newBuilder()
+                        .setIncarnation(incarnation)
+                        .setNodeId(nodeId)
+                        .build());
+    }
+
+    private long countContainers(long member) {
+        return assignment.getContainersList().stream()
+                .filter(entry -> entry.getOwner() == member)
+                .count();
+    }
+
+    private void runForSeconds(int seconds) {
+        for (long step = Duration.ofSeconds(seconds).dividedBy(ClusterAgent.TICK_INTERVAL); step > 0; step--) {
+            runStep();
+        }
+    }
+
+    private void runStep() {
+        nowNanos += ClusterAgent.TICK_INTERVAL.toNanos();
+        assignment = controller
+                .planAssignment(createView(), this::getHealth, nowNanos)
+                .orElse(assignment);
+    }
+
+    private ClusterView createView() {
+        return new ClusterView(assignment, 0, registrations);
+    }
+
+    /** Models members that complete every takeover before the next step. */
+    private PeerHealth getHealth(long member) {
+        if (member == 0 || failures.containsKey(member)) {
+            return failures.getOrDefault(member, PeerHealth.Missing.UNKNOWN);
+        }
+        Heartbeat.Builder heartbeat =
+                Heartbeat.newBuilder().setStoreHealth(storeHealths.getOrDefault(member, StoreHealth.REACHABLE));
+        for (int containerId = 0; containerId < CONTAINER_COUNT; containerId++) {
+            ContainerEntry entry = assignment.getContainers(containerId);
+            boolean isTarget = entry.getTarget() == member;
+            if (isTarget || entry.getOwner() == member) {
+                heartbeat
+                        .addContainersBuilder()
+                        .setContainerId(containerId)
+                        .setState(isTarget ? targetState : HostedContainer.State.SERVING)
+                        .getPositionBuilder()
+                        .setEpoch(isTarget ? entry.getEpoch() + 1 : Math.max(1, entry.getEpoch()))
+                        .setLogOffset(nowNanos);
+            }
+        }
+        return new PeerHealth.Alive(heartbeat.build());
+    }
+}
