@@ -117,7 +117,7 @@ final class AppendCall implements StreamObserver<AppendRequest> {
         return switch (outcome) {
             case Outcome.Success(Long offset) -> reply.setOffset(offset);
             case Outcome.Failure<Long> failure ->
-                reply.setError(router.toError(containerId, failure.code(), failure.message()));
+                reply.setError(router.toError(containerId, failure.code(), failure.message(), failure.offset()));
         };
     }
 

@@ -18,7 +18,7 @@ final class Errors {
     static ErrorDetail toError(Throwable failure) {
         String message = String.valueOf(failure.getMessage());
         return switch (failure) {
-            case ContainerException exception -> toError(exception.getCode(), message);
+            case ContainerException exception -> toError(exception.getCode(), message, exception.getOffset());
             case RequestException exception -> createError(exception.getReason(), message);
             case NodeNotFoundException _ -> createError(ErrorReason.NODE_NOT_FOUND, message);
             default -> {
@@ -28,8 +28,10 @@ final class Errors {
         };
     }
 
-    static ErrorDetail toError(ErrorCode code, String message) {
-        return createError(toReason(code), message);
+    static ErrorDetail toError(ErrorCode code, String message, long offset) {
+        return createError(toReason(code), message).toBuilder()
+                .setOffset(offset)
+                .build();
     }
 
     private static ErrorDetail createError(ErrorReason reason, String message) {

@@ -62,7 +62,7 @@ final class OpenWriterCall {
             case Outcome.Success(OpenedWriter writer) ->
                 reply.setGeneration(writer.generation()).setLastSequence(writer.lastSequence());
             case Outcome.Failure<OpenedWriter> failure ->
-                reply.setError(router.toError(containerId, failure.code(), failure.message()));
+                reply.setError(router.toError(containerId, failure.code(), failure.message(), failure.offset()));
         };
     }
 

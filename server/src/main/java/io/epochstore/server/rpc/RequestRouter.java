@@ -53,8 +53,8 @@ public final class RequestRouter {
         return addRedirect(containerId, Errors.toError(failure));
     }
 
-    ErrorDetail toError(int containerId, ErrorCode code, String message) {
-        return addRedirect(containerId, Errors.toError(code, message));
+    ErrorDetail toError(int containerId, ErrorCode code, String message, long offset) {
+        return addRedirect(containerId, Errors.toError(code, message, offset));
     }
 
     private ErrorDetail addRedirect(int containerId, ErrorDetail error) {

@@ -129,7 +129,8 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
             }
             case TailEvent.Failed failure ->
                 failSubscription(
-                        subscription, router.toError(subscription.containerId, failure.code(), failure.message()));
+                        subscription,
+                        router.toError(subscription.containerId, failure.code(), failure.message(), failure.offset()));
         }
     }
 
