@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             FormatCommand.class,
+            NodeCommand.class,
             ZooKeeperCommand.class,
             DevCommand.class,
             SegmentCommands.class,

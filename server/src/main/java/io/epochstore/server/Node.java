@@ -1,0 +1,171 @@
+package io.epochstore.server;
+
+import io.epochstore.core.container.ContainerRuntime;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.SystemEnvironment;
+import io.epochstore.server.cluster.ClusterAgent;
+import io.epochstore.server.cluster.ClusterOperations;
+import io.epochstore.server.cluster.ClusterView;
+import io.epochstore.server.cluster.CoordinationException;
+import io.epochstore.server.cluster.Coordinator;
+import io.epochstore.server.host.ContainerHost;
+import io.epochstore.server.host.HostContext;
+import io.epochstore.server.host.MonitoredObjectStore;
+import io.epochstore.server.host.RoutingTable;
+import io.epochstore.server.rpc.AdminService;
+import io.epochstore.server.rpc.EventLoops;
+import io.epochstore.server.rpc.PeerClient;
+import io.epochstore.server.rpc.PeerService;
+import io.epochstore.server.rpc.RequestRouter;
+import io.epochstore.server.rpc.RoutingService;
+import io.epochstore.server.rpc.RpcServer;
+import io.epochstore.server.rpc.SegmentService;
+import io.grpc.BindableService;
+import io.netty.buffer.ByteBufAllocator;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member of a cluster. It has no durable local state. Thread-safe. */
+public final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(2);
+
+    private final EventLoops eventLoops;
+    private final RpcServer server;
+    private final HostContext context;
+    private final ContainerHost host;
+    private final ClusterAgent agent;
+    private final List<BindableService> services;
+
+    /** Guarded by this. */
+    private boolean closed;
+
+    private Node(NodeConfig config, ClusterRecord cluster, ObjectStore store, ByteBufAllocator allocator) {
+        String clusterId = cluster.clusterId().toString();
+        this.eventLoops = new EventLoops(config.eventLoopCount());
+        this.server = new RpcServer(config.bindAddress(), clusterId, eventLoops, allocator);
+        Environment environment = SystemEnvironment.create(eventLoops::newSerialExecutor);
+        Scheduler scheduler = environment.scheduler();
+        Member self = config.createMember(server.resolvePort(), environment.random());
+
+        var monitoredStore = new MonitoredObjectStore(store, ClusterRecord.KEY, scheduler);
+        var containers = new ContainerRuntime(
+                environment, monitoredStore, allocator, cluster, config.nodeId(), config.containerConfig());
+        var coordinator = new Coordinator(config.zookeeper(), clusterId, cluster.containerCount(), self);
+        var peerClient = new PeerClient(eventLoops, config.bindAddress().getAddress(), clusterId);
+        var routingTable = new RoutingTable();
+        this.context = new HostContext(self, containers, coordinator, peerClient, routingTable, scheduler);
+        this.host = new ContainerHost(context);
+
+        var router = new RequestRouter(host, routingTable);
+        var peerService = new PeerService(host, coordinator, scheduler);
+        var routingService = new RoutingService(clusterId, coordinator, routingTable);
+        this.services = List.of(
+                new SegmentService(router, containers.getAppendBudget(), eventLoops, scheduler),
+                new AdminService(clusterId, context, host, router),
+                routingService,
+                peerService);
+        this.agent = new ClusterAgent(
+                self,
+                coordinator,
+                peerClient,
+                new HeartbeatPublisher(self, monitoredStore, host, peerService, routingService));
+        routingTable.addListener(routingService::publishUpdate);
+        host.addStateListener(agent::requestHeartbeat);
+        coordinator.addListener(view -> server.setServing(isAccepting(view)));
+    }
+
+    /**
+     * Starts a node, which joins its cluster in the background.
+     *
+     * @param store makes a single attempt for each call; the caller closes it after the node
+     */
+    public static Node start(NodeConfig config, ClusterRecord cluster, ObjectStore store, ByteBufAllocator allocator) {
+        var node = new Node(config, cluster, store, allocator);
+        try {
+            node.server.startServices(node.services);
+            node.agent.start();
+            node.context.coordinator().start();
+            return node;
+        } catch (RuntimeException failure) {
+            node.close();
+            throw failure;
+        }
+    }
+
+    /** Returns the {@code host:port} that clients connect to. */
+    public String getAddress() {
+        return context.self().getClientAddress();
+    }
+
+    /** Blocks until the controller has admitted this node, and returns false if {@code timeout} elapses first. */
+    public boolean awaitAdmission(Duration timeout) {
+        return context.coordinator().awaitView(this::isAccepting, timeout).isPresent();
+    }
+
+    /** Hands off this node's containers, seals those that no other node can take, and closes the node. */
+    public synchronized void drainAndClose() {
+        if (closed) {
+            return;
+        }
+        try {
+            new ClusterOperations(context.coordinator())
+                    .drainMember(context.self().getIncarnation());
+        } catch (CoordinationException failure) {
+            LOG.warn("Stopping without a complete drain: {}", failure.getMessage());
+        }
+        context.scheduler().awaitCompletion(host.sealContainers(), SEAL_TIMEOUT);
+        close();
+    }
+
+    /** Stops without a handoff. The other nodes treat this as a crash. Idempotent. */
+    @Override
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        agent.close();
+        host.close();
+        server.close();
+        context.coordinator().close();
+        eventLoops.close();
+    }
+
+    private boolean isAccepting(ClusterView view) {
+        return view.getLiveMembers().stream()
+                .anyMatch(entry -> entry.getMember().equals(context.self()) && !entry.getDraining());
+    }
+
+    /** Sends the node's heartbeats to its monitors and to its clients. */
+    private record HeartbeatPublisher(
+            Member self, MonitoredObjectStore store, ContainerHost host, PeerService peers, RoutingService routing)
+            implements ClusterAgent.LocalMember {
+        @Override
+        public boolean onTick() {
+            StoreHealth previous = store.getHealth();
+            store.onTick();
+            return store.getHealth() != previous;
+        }
+
+        @Override
+        public Heartbeat publishHeartbeat() {
+            Heartbeat heartbeat = Heartbeat.newBuilder()
+                    .setIncarnation(self.getIncarnation())
+                    .setStoreHealth(store.getHealth())
+                    .addAllContainers(host.sampleContainers())
+                    .build();
+            peers.publishHeartbeat(heartbeat);
+            routing.publishUpdate();
+            return heartbeat;
+        }
+    }
+}

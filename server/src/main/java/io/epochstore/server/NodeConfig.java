@@ -1,0 +1,56 @@
+package io.epochstore.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.net.HostAndPort;
+import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.protocol.v1.peer.Member;
+import java.net.InetSocketAddress;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one node.
+ *
+ * @param zookeeper a ZooKeeper connect string
+ * @param bindAddress its port may be 0
+ * @param clientAddress what clients connect to; null for the bound address
+ * @param peerAddress what other nodes connect to; null for the client address
+ */
+public record NodeConfig(
+        String nodeId,
+        String zookeeper,
+        InetSocketAddress bindAddress,
+        @Nullable HostAndPort clientAddress,
+        @Nullable HostAndPort peerAddress,
+        int eventLoopCount,
+        ContainerConfig containerConfig) {
+    private static final Pattern NODE_ID_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,50}");
+
+    public NodeConfig {
+        checkArgument(NODE_ID_PATTERN.matcher(nodeId).matches(), "node id must match %s", NODE_ID_PATTERN);
+        checkArgument(!bindAddress.isUnresolved(), "bind host %s is unknown", bindAddress.getHostString());
+        checkArgument(
+                clientAddress != null || !bindAddress.getAddress().isAnyLocalAddress(),
+                "a node that binds the wildcard address needs an advertised address");
+        checkArgument(
+                clientAddress == null || clientAddress.hasPort(), "advertised address %s has no port", clientAddress);
+        checkArgument(
+                peerAddress == null || peerAddress.hasPort(), "advertised peer address %s has no port", peerAddress);
+        checkArgument(eventLoopCount > 0, "event loop count %s is not positive", eventLoopCount);
+    }
+
+    /** Returns the identity of a process that listens on {@code boundPort}. */
+    Member createMember(int boundPort, RandomGenerator random) {
+        HostAndPort advertised =
+                requireNonNullElse(clientAddress, HostAndPort.fromParts(bindAddress.getHostString(), boundPort));
+        return Member.newBuilder()
+                .setIncarnation(random.nextLong(1, Long.MAX_VALUE))
+                .setNodeId(nodeId)
+                .setClientAddress(advertised.toString())
+                .setPeerAddress(requireNonNullElse(peerAddress, advertised).toString())
+                .build();
+    }
+}
