@@ -278,6 +278,8 @@ final class ContainerLifecycle {
         phase = Phase.TERMINATED;
         if (cause instanceof CorruptObjectException) {
             refusal = new ContainerException(ErrorCode.DATA_CORRUPTED, String.valueOf(cause.getMessage()));
+        } else if (cause != null) {
+            refusal = new ContainerException(ErrorCode.NOT_OWNER, refusal.getMessage() + ": " + cause);
         }
         try {
             nextScope.cancel();

@@ -36,6 +36,12 @@ final class RowCache<K, V> {
         return entry;
     }
 
+    /** Sets and pins the row of {@code key} without loading it. */
+    void put(K key, @Nullable V value, long commandSerial) {
+        entries.computeIfAbsent(key, Entry::new);
+        pin(key, commandSerial).setValue(value);
+    }
+
     boolean hasUnloaded() {
         return !unloaded.isEmpty();
     }
@@ -88,7 +94,7 @@ final class RowCache<K, V> {
             return entries.stream().map(Entry::getKey).toList();
         }
 
-        /** Installs the loaded rows. An entry that was set meanwhile (a newly allocated segment id) keeps its value. */
+        /** Installs the loaded rows. An entry that {@link RowCache#put} has set meanwhile keeps its value. */
         void install(Map<K, V> rows) {
             for (Entry<K, V> entry : entries) {
                 if (!entry.loaded) {

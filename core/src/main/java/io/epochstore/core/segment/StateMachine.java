@@ -107,7 +107,7 @@ final class StateMachine {
         long segmentId = Math.multiplyExact(nextSerial++, Format.MAX_CONTAINERS) + containerId;
         var create = new LogOperation.CreateSegment(segmentId, name, retention, creationToken);
         entry.setValue(new NameBinding(segmentId, creationToken));
-        pinSegment(segmentId, commandSerial).setValue(new SegmentState(create));
+        segments.put(segmentId, new SegmentState(create), commandSerial);
         log.addOperation(create, MemoryAccount.NAMED_OPERATION_BYTES);
         return segmentId;
     }
@@ -115,7 +115,7 @@ final class StateMachine {
     void changeSegment(SegmentState segment, LogOperation operation, long commandSerial) {
         segment.apply(operation);
         if (segment.isDeleted()) {
-            names.pin(segment.getName(), commandSerial).setValue(null);
+            names.put(segment.getName(), null, commandSerial);
         }
         log.addOperation(operation, MemoryAccount.NAMED_OPERATION_BYTES);
     }
