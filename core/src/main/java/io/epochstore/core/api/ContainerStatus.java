@@ -30,7 +30,7 @@ public record ContainerStatus(
      * Work that remains for checkpoints, compaction and collection.
      *
      * @param packCount the live packs at compaction's latest scan
-     * @param garbageChunks a lower bound on the marked chunks that await deletion
+     * @param packedBytes the live bytes in those packs
      */
     public record Backlog(
             int liveLogChunks,
@@ -38,9 +38,9 @@ public record ContainerStatus(
             int tableChunks,
             int pendingIntents,
             long packCount,
-            long garbageChunks,
-            boolean retentionPaused) {
-        public static final Backlog NONE = new Backlog(0, 0, 0, 0, 0, 0, false);
+            long packedBytes,
+            GcStatus gc) {
+        public static final Backlog NONE = new Backlog(0, 0, 0, 0, 0, 0, new GcStatus(0, 0, 0, 0, false, false));
     }
 
     /** The cost of the latest takeover, from the call of {@link Container#open} to serving. */

@@ -1,9 +1,11 @@
 package io.epochstore.core.container;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.MaintenanceHost;
+import io.epochstore.core.compaction.CompactionBacklog;
+import io.epochstore.core.compaction.Compactor;
+import io.epochstore.core.gc.GarbageCollection;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.segment.EpochContext;
 import io.epochstore.core.segment.LiveChunk;
@@ -12,47 +14,55 @@ import java.util.List;
 /** Compaction and garbage collection of one epoch. Thread-safe; the methods that end in "Now" block. */
 final class BackgroundWork {
     private final MaintenanceHost host;
-    private volatile boolean retentionPaused;
+    private final Compactor compactor;
+    private final GarbageCollection garbageCollection;
 
-    BackgroundWork(NodeResources node, EpochContext context, MaintenanceHost host, boolean retentionPaused) {
-        requireNonNull(node);
-        requireNonNull(context);
+    BackgroundWork(NodeResources node, EpochContext epoch, MaintenanceHost host, boolean retentionPaused) {
+        var context = new MaintenanceContext(host, epoch.store(), epoch.environment());
         this.host = host;
-        this.retentionPaused = retentionPaused;
+        this.compactor = new Compactor(
+                context,
+                node.allocator(),
+                node.compactionBudget(),
+                node.config().compaction());
+        this.garbageCollection = new GarbageCollection(context, node.config().gc(), retentionPaused);
     }
 
-    // TODO: start and call the compactor and the collector.
-    void start() {}
+    void start() {
+        compactor.start();
+        garbageCollection.start();
+    }
 
     void checkpointNow() {
         host.checkpointNow();
     }
 
     void compactNow() {
-        host.checkpointNow();
+        compactor.compactNow();
     }
 
     void collectNow() {
-        host.checkpointNow();
+        garbageCollection.collectNow();
     }
 
     void auditNow(long minimumEpoch) {
-        host.checkpointNow();
+        garbageCollection.auditNow(minimumEpoch);
     }
 
     /** Blocks until no truncation is in progress. */
     void setRetentionPaused(boolean paused) {
-        retentionPaused = paused;
+        garbageCollection.setRetentionPaused(paused);
     }
 
     ContainerStatus.Backlog getBacklog(List<LiveChunk> log, JournalState journal) {
+        CompactionBacklog packs = compactor.getBacklog();
         return new ContainerStatus.Backlog(
                 log.size(),
                 LiveChunk.sumSizeBytes(log),
                 journal.tables().size(),
                 journal.intents().size(),
-                0,
-                0,
-                retentionPaused);
+                packs.packCount(),
+                packs.packedBytes(),
+                garbageCollection.getStatus());
     }
 }

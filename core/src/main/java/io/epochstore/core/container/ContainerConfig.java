@@ -3,6 +3,8 @@ package io.epochstore.core.container;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.checkpoint.CheckpointSettings;
+import io.epochstore.core.compaction.CompactionSettings;
+import io.epochstore.core.gc.GcSettings;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.read.ReadSettings;
 import io.epochstore.core.segment.CommitSettings;
@@ -19,6 +21,8 @@ public record ContainerConfig(
         CheckpointSettings checkpoint,
         TableSettings table,
         ReadSettings read,
+        CompactionSettings compaction,
+        GcSettings gc,
         int journalRecordsPerEpoch) {
     /** Leaves room for the records that are written while the handoff is prepared. */
     private static final int MAX_JOURNAL_RECORDS_PER_EPOCH = Format.MAX_JOURNAL_RECORDS - 96;
@@ -29,6 +33,8 @@ public record ContainerConfig(
             CheckpointSettings.DEFAULT,
             TableSettings.DEFAULT,
             ReadSettings.DEFAULT,
+            CompactionSettings.DEFAULT,
+            GcSettings.DEFAULT,
             MAX_JOURNAL_RECORDS_PER_EPOCH);
 
     public ContainerConfig {
@@ -42,18 +48,26 @@ public record ContainerConfig(
     }
 
     public ContainerConfig withMemory(MemorySettings newMemory) {
-        return new ContainerConfig(newMemory, commit, checkpoint, table, read, journalRecordsPerEpoch);
+        return new ContainerConfig(newMemory, commit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch);
     }
 
     public ContainerConfig withCommit(CommitSettings newCommit) {
-        return new ContainerConfig(memory, newCommit, checkpoint, table, read, journalRecordsPerEpoch);
+        return new ContainerConfig(memory, newCommit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch);
     }
 
     public ContainerConfig withCheckpoint(CheckpointSettings newCheckpoint) {
-        return new ContainerConfig(memory, commit, newCheckpoint, table, read, journalRecordsPerEpoch);
+        return new ContainerConfig(memory, commit, newCheckpoint, table, read, compaction, gc, journalRecordsPerEpoch);
+    }
+
+    public ContainerConfig withCompaction(CompactionSettings newCompaction) {
+        return new ContainerConfig(memory, commit, checkpoint, table, read, newCompaction, gc, journalRecordsPerEpoch);
+    }
+
+    public ContainerConfig withGc(GcSettings newGc) {
+        return new ContainerConfig(memory, commit, checkpoint, table, read, compaction, newGc, journalRecordsPerEpoch);
     }
 
     public ContainerConfig withJournalRecordsPerEpoch(int newJournalRecordsPerEpoch) {
-        return new ContainerConfig(memory, commit, checkpoint, table, read, newJournalRecordsPerEpoch);
+        return new ContainerConfig(memory, commit, checkpoint, table, read, compaction, gc, newJournalRecordsPerEpoch);
     }
 }

@@ -12,7 +12,11 @@ public enum Counter {
     LAST_COMMIT_TIME(4),
     /** With {@link #PACK_HEAD_OFFSET}, the key below which there is no pack row. */
     PACK_HEAD_EPOCH(5),
-    PACK_HEAD_OFFSET(6);
+    PACK_HEAD_OFFSET(6),
+    /** The number of garbage rows. */
+    GARBAGE_CHUNKS(10),
+    /** The total size of the chunks of all garbage rows. */
+    GARBAGE_BYTES(11);
 
     private final int code;
 

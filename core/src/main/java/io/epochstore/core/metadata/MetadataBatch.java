@@ -132,13 +132,22 @@ public final class MetadataBatch extends MetadataView {
         long sequence = getCounter(Counter.GARBAGE_TAIL);
         changes.put(RowCodec.encodeGarbage(new GarbageRow(sequence, key, sizeBytes, markTimeMillis)));
         putCounter(Counter.GARBAGE_TAIL, sequence + 1);
+        addToGarbageTotals(1, sizeBytes);
     }
 
     /** Removes {@code collected} from the garbage queue, and moves its head to the first remaining row. */
     public void removeGarbage(Collection<GarbageRow> collected) {
         collected.forEach(row -> changes.delete(Table.GARBAGE.encodeKey(row.sequence())));
+        addToGarbageTotals(
+                -collected.size(),
+                -collected.stream().mapToLong(GarbageRow::sizeBytes).sum());
         putCounter(
                 Counter.GARBAGE_HEAD,
                 scanGarbage().findFirst().map(GarbageRow::sequence).orElseGet(() -> getCounter(Counter.GARBAGE_TAIL)));
+    }
+
+    private void addToGarbageTotals(int chunkCount, long sizeBytes) {
+        putCounter(Counter.GARBAGE_CHUNKS, getCounter(Counter.GARBAGE_CHUNKS) + chunkCount);
+        putCounter(Counter.GARBAGE_BYTES, getCounter(Counter.GARBAGE_BYTES) + sizeBytes);
     }
 }

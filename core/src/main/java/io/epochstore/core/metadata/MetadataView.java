@@ -87,11 +87,11 @@ public sealed class MetadataView permits MetadataBatch {
         return segments;
     }
 
-    /** Returns the progress of background work on a segment; both offsets are 0 if there has been none. */
+    /** Returns the progress of marking in a segment; its offset is 0 if there has been none. */
     public SegmentProgressRow getProgress(long segmentId) {
         return rows.get(Table.SEGMENT_PROGRESS.encodeKey(segmentId))
                 .map(codec::decodeProgress)
-                .orElseGet(() -> new SegmentProgressRow(segmentId, 0, 0));
+                .orElseGet(() -> new SegmentProgressRow(segmentId, 0));
     }
 
     /** Scans the ids, from {@code firstSegmentId} on, of truncated or deleted segments whose extents may need marking. */

@@ -202,16 +202,13 @@ final class RowCodec {
     }
 
     static Row encodeProgress(SegmentProgressRow progress) {
-        BinaryWriter value =
-                new BinaryWriter().writeVarLong(progress.markedOffset()).writeVarLong(progress.compactedOffset());
+        BinaryWriter value = new BinaryWriter().writeVarLong(progress.markedOffset());
         return new Row(Table.SEGMENT_PROGRESS.encodeKey(progress.segmentId()), value.toByteArray());
     }
 
     SegmentProgressRow decodeProgress(Row row) {
         return decodeValue(
-                row,
-                value -> new SegmentProgressRow(
-                        Table.decodeField(row.getKey(), 0), value.readVarLong(), value.readVarLong()));
+                row, value -> new SegmentProgressRow(Table.decodeField(row.getKey(), 0), value.readVarLong()));
     }
 
     private <T> T decodeValue(Row row, Function<BinaryReader, T> decoder) {

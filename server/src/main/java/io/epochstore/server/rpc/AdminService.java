@@ -167,9 +167,14 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .setLiveLogChunkCount(backlog.liveLogChunks())
                 .setLiveLogBytes(backlog.liveLogBytes())
                 .setPackChunkCount(backlog.packCount())
-                .setGarbageChunkCount(backlog.garbageChunks())
+                .setPackBytes(backlog.packedBytes())
+                .setGarbageChunkCount(backlog.gc().garbageChunks())
+                .setGarbageBytes(backlog.gc().garbageBytes())
+                .setOldestGarbageAgeMillis(backlog.gc().oldestGarbageAgeMillis())
+                .setCollectedChunkCount(backlog.gc().collectedChunks())
+                .setMarkingPending(backlog.gc().markingPending())
                 .setTableChunkCount(backlog.tableChunks())
-                .setRetentionPaused(backlog.retentionPaused())
+                .setRetentionPaused(backlog.gc().retentionPaused())
                 .build();
     }
 }

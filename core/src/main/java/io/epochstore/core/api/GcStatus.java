@@ -1,0 +1,17 @@
+package io.epochstore.core.api;
+
+/**
+ * The state of garbage collection as of each job's latest pass.
+ *
+ * @param garbageChunks the marked chunks whose deletion is not yet recorded
+ * @param collectedChunks the deletions that the store has confirmed in this epoch
+ * @param markingPending whether truncated or deleted segments await marking
+ * @param retentionPaused whether an operator or a clock disagreement has paused retention
+ */
+public record GcStatus(
+        long garbageChunks,
+        long garbageBytes,
+        long oldestGarbageAgeMillis,
+        long collectedChunks,
+        boolean markingPending,
+        boolean retentionPaused) {}

@@ -1,0 +1,176 @@
+package io.epochstore.core.compaction;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.checkpoint.MaintenanceContext;
+import io.epochstore.core.checkpoint.SegmentOffset;
+import io.epochstore.core.checkpoint.Transaction;
+import io.epochstore.core.checkpoint.Urgency;
+import io.epochstore.core.chunk.ChunkBuilder;
+import io.epochstore.core.chunk.ChunkExtent;
+import io.epochstore.core.chunk.ChunkReader;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.Parallel;
+import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.core.metadata.ChunkReferences;
+import io.epochstore.core.metadata.ExtentRow;
+import io.epochstore.core.metadata.MetadataBatch;
+import io.epochstore.core.metadata.TimeIndex;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Executes a batch of jobs: reads and verifies the inputs, records intents, uploads the outputs and publishes them. Thread-safe. */
+final class BatchRewriter {
+    private static final int MAX_CONCURRENT_REQUESTS = 32;
+
+    private final MaintenanceContext context;
+    private final Scheduler scheduler;
+    private final ByteBufAllocator allocator;
+    private final MemoryBudget memoryBudget;
+    private final ChunkReader reader;
+
+    private record Output(CompactionJob job, SegmentChunkKey key) {
+        ExtentRow toRow() {
+            return new ExtentRow(
+                    job.getSegmentId(),
+                    job.getStartOffset(),
+                    job.getLength(),
+                    key,
+                    0,
+                    TimeIndex.concatenate(job.inputs()));
+        }
+    }
+
+    BatchRewriter(MaintenanceContext context, ByteBufAllocator allocator, MemoryBudget memoryBudget) {
+        this.context = context;
+        this.scheduler = context.getScheduler();
+        this.allocator = allocator;
+        this.memoryBudget = memoryBudget;
+        this.reader = new ChunkReader(context.store(), scheduler);
+    }
+
+    /**
+     * Blocks until each of {@code jobs} is published or discarded. The publication is immediate, since a takeover
+     * discards whatever is unpublished.
+     *
+     * @param onCorruption told of each damaged or lost input; the jobs that do not need it continue
+     */
+    void rewriteBatch(List<CompactionJob> jobs, Consumer<CorruptObjectException> onCorruption) {
+        List<ExtentRow> inputs =
+                jobs.stream().flatMap(job -> job.inputs().stream()).toList();
+        ReadPlan plan = ReadPlan.coalesceExtents(
+                inputs.stream().map(ExtentRow::getLocation).toList());
+        List<Output> outputs;
+        memoryBudget.acquireBlocking(plan.sizeBytes(), scheduler);
+        try (var buffers = new InputBuffers()) {
+            Parallel.forEach(
+                    scheduler,
+                    "compaction-read",
+                    MAX_CONCURRENT_REQUESTS,
+                    plan.requests(),
+                    request -> readInputs(request, buffers, onCorruption));
+            outputs =
+                    uploadOutputs(jobs.stream().filter(buffers::containsInputs).toList(), buffers);
+        } finally {
+            memoryBudget.release(plan.sizeBytes());
+        }
+        if (!outputs.isEmpty()) {
+            // Fills the block cache, because a table read in the transaction would delay checkpoints.
+            context.host().readDurable(version -> ChunkReferences.loadPacks(version.metadata(), inputs));
+            commitImmediately(transaction -> publishOutputs(transaction, outputs));
+        }
+    }
+
+    private void readInputs(
+            List<ChunkExtent> request, InputBuffers buffers, Consumer<CorruptObjectException> onCorruption) {
+        try {
+            buffers.putBuffers(request, reader.readExtents(request));
+        } catch (CorruptObjectException failure) {
+            ChunkExtent extent = request.getFirst();
+            if (!failure.isMissing()) {
+                onCorruption.accept(failure);
+            } else if (isReferenced(extent)) {
+                long epoch = context.host().getDurableVersion().journal().epoch();
+                switch (context.store().diagnoseMissingObject(extent.chunk(), epoch, "an extent references it")) {
+                    case CorruptObjectException loss -> onCorruption.accept(loss);
+                    case RuntimeException fenced -> throw fenced;
+                }
+            }
+        }
+    }
+
+    /** Returns false if {@code extent} was truncated after planning, which explains the absence of its chunk. */
+    private boolean isReferenced(ChunkExtent extent) {
+        return context.host()
+                .readDurable(version -> version.metadata().findExtent(extent.segmentId(), extent.startOffset()))
+                .filter(row -> row.getLocation().equals(extent))
+                .isPresent();
+    }
+
+    private List<Output> uploadOutputs(List<CompactionJob> jobs, InputBuffers buffers) {
+        if (jobs.isEmpty()) {
+            return List.of();
+        }
+        List<SegmentChunkKey> keys = context.host()
+                .acquireSegmentIntents(jobs.stream()
+                        .map(job -> new SegmentOffset(job.getSegmentId(), job.getStartOffset()))
+                        .toList());
+        List<Output> outputs = IntStream.range(0, jobs.size())
+                .mapToObj(index -> new Output(jobs.get(index), keys.get(index)))
+                .toList();
+        try {
+            Parallel.forEach(
+                    scheduler,
+                    "compaction-upload",
+                    MAX_CONCURRENT_REQUESTS,
+                    outputs,
+                    output -> uploadOutput(output, buffers));
+        } catch (ObjectStoreException | CorruptObjectException failure) {
+            commitImmediately(transaction -> keys.forEach(transaction::abandonIntent));
+            throw failure;
+        }
+        return outputs;
+    }
+
+    private void uploadOutput(Output output, InputBuffers buffers) {
+        List<ByteBuf> slices = buffers.takeInputs(output.job());
+        try (var builder = new ChunkBuilder(context.store(), output.key(), allocator)) {
+            ChunkExtent extent =
+                    builder.addExtent(output.job().getSegmentId(), output.job().getStartOffset(), slices);
+            checkState(
+                    extent.length() == output.job().getLength(),
+                    "%s does not cover the %s bytes of its inputs",
+                    extent,
+                    output.job().getLength());
+            builder.uploadChunk();
+        } finally {
+            slices.forEach(ByteBuf::release);
+        }
+    }
+
+    private void publishOutputs(Transaction transaction, List<Output> outputs) {
+        MetadataBatch rows = transaction.rows();
+        List<ExtentRow> replaced = new ArrayList<>();
+        for (Output output : outputs) {
+            if (output.job().isCurrent(rows)) {
+                rows.replaceExtents(output.job().inputs(), output.toRow());
+                replaced.addAll(output.job().inputs());
+                transaction.publishIntent(output.key());
+            } else {
+                transaction.abandonIntent(output.key());
+            }
+        }
+        ChunkReferences.releaseExtents(rows, replaced, context.getTimeMillis());
+    }
+
+    private void commitImmediately(Consumer<Transaction> body) {
+        scheduler.await(context.submitTransaction(Urgency.IMMEDIATE, body));
+    }
+}

@@ -1,0 +1,80 @@
+package io.epochstore.core.compaction;
+
+import com.google.common.math.LongMath;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.metadata.ExtentRow;
+import io.epochstore.core.metadata.MetadataView;
+import io.epochstore.core.metadata.SegmentRow;
+import java.util.List;
+
+/** Chooses the jobs of one segment from one version of the tables. Thread-safe; its methods block. */
+record CompactionPlanner(MetadataView rows, CompactionSettings settings, long timeMillis) {
+    /** Bounds the memory of one plan. A later round continues where it ends. */
+    private static final int MAX_SCANNED_EXTENTS = 4 * CompactionJob.MAX_INPUTS;
+
+    /** Which packed extents a plan covers. */
+    enum Mode {
+        /** Those that fill a chunk or must leave their pack, unless retention is about to truncate them. */
+        DUE,
+        /** All that hold retained bytes. */
+        ALL
+    }
+
+    List<CompactionJob> planJobs(PackedSegment packed, Mode mode) {
+        return rows.getSegment(packed.segmentId())
+                .filter(segment -> !segment.isDeleted() && segment.startOffset() < packed.endOffset())
+                .map(segment -> planJobs(segment, packed, mode))
+                .orElse(List.of());
+    }
+
+    private List<CompactionJob> planJobs(SegmentRow segment, PackedSegment packed, Mode mode) {
+        // Retention may be paused, so the prospect of truncation keeps a pack for a limited time only.
+        boolean skipsExpiring = mode == Mode.DUE
+                && packed.ageMillis()
+                        < settings.maxPackAge()
+                                .plus(settings.retentionHorizon())
+                                .toMillis();
+        long minOffset = skipsExpiring ? predictStartOffset(segment, packed) : segment.startOffset();
+        if (minOffset >= packed.endOffset()) {
+            return List.of();
+        }
+        List<ExtentRow> extents = rows.scanExtents(segment.segmentId(), findScanOffset(packed, minOffset))
+                .takeWhile(extent -> extent.startOffset() < packed.endOffset())
+                .limit(MAX_SCANNED_EXTENTS)
+                .toList();
+        boolean includesPartialRun =
+                extents.size() < MAX_SCANNED_EXTENTS && (mode == Mode.ALL || packed.needsEviction(settings));
+        return ExtentGrouper.groupExtents(extents, minOffset, includesPartialRun, settings);
+    }
+
+    /** Returns an offset before the small chunks that a job can absorb. Their size and age are bounded, unlike the history. */
+    private long findScanOffset(PackedSegment packed, long minOffset) {
+        if (packed.startOffset() <= minOffset) {
+            return minOffset;
+        }
+        long minTimeMillis =
+                timeMillis - packed.ageMillis() - settings.maxChunkTimeSpan().toMillis();
+        long offset = Math.max(minOffset, packed.startOffset() - 2L * settings.smallChunkBytes());
+        return Math.min(
+                packed.startOffset(),
+                rows.findOffsetByTime(packed.segmentId(), offset, Math.max(0, minTimeMillis))
+                        .orElse(Long.MAX_VALUE));
+    }
+
+    /** Returns the segment's expected start offset at the end of the retention horizon. */
+    private long predictStartOffset(SegmentRow segment, PackedSegment packed) {
+        RetentionPolicy retention = segment.retention();
+        long offset = segment.startOffset();
+        if (retention.maxSizeBytes() > 0) {
+            long length =
+                    LongMath.saturatedAdd(segment.length(), packed.estimateGrowthBytes(settings.retentionHorizon()));
+            offset = Math.clamp(length - retention.maxSizeBytes(), offset, segment.length());
+        }
+        long cutoffMillis = timeMillis + settings.retentionHorizon().toMillis() - retention.maxAgeMillis();
+        if (retention.maxAgeMillis() > 0 && cutoffMillis > 0) {
+            offset = rows.findOffsetByTime(segment.segmentId(), offset, cutoffMillis)
+                    .orElse(segment.length());
+        }
+        return offset;
+    }
+}

@@ -1,0 +1,41 @@
+package io.epochstore.core.compaction;
+
+import io.epochstore.core.metadata.PackRow;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The result of one scan of the packs. Packs have a maximum age, so the scan's cost does not depend on the history.
+ *
+ * @param segments the segments that have packed extents, by id
+ */
+record PackSummary(long packCount, List<PackedSegment> segments) {
+    private static final double SPARSE_LIVE_FRACTION = 0.25;
+
+    static PackSummary summarizePacks(Stream<PackRow> packs, CompactionSettings settings, long timeMillis) {
+        SortedMap<Long, PackedSegment> segments = new TreeMap<>();
+        long packCount = 0;
+        for (Iterator<PackRow> iterator = packs.iterator(); iterator.hasNext(); packCount++) {
+            PackRow pack = iterator.next();
+            long ageMillis = timeMillis - pack.createTimeMillis();
+            boolean sparse = ageMillis >= settings.minSparsePackAge().toMillis()
+                    && pack.getLiveBytes() < SPARSE_LIVE_FRACTION * pack.sizeBytes();
+            for (PackRow.LiveExtent extent : pack.liveExtents()) {
+                long endOffset = extent.startOffset() + extent.length();
+                var segment = new PackedSegment(
+                        extent.segmentId(), extent.startOffset(), endOffset, extent.length(), 1, ageMillis, sparse);
+                segments.merge(extent.segmentId(), segment, PackedSegment::mergeWith);
+            }
+        }
+        return new PackSummary(packCount, List.copyOf(segments.values()));
+    }
+
+    CompactionBacklog getBacklog() {
+        return new CompactionBacklog(
+                packCount,
+                segments.stream().mapToLong(PackedSegment::packedBytes).sum());
+    }
+}

@@ -1,0 +1,156 @@
+package io.epochstore.core.gc;
+
+import io.epochstore.core.checkpoint.MaintenanceContext;
+import io.epochstore.core.checkpoint.MaintenanceLoop;
+import io.epochstore.core.checkpoint.Urgency;
+import io.epochstore.core.gc.AuditState.Rotation;
+import io.epochstore.core.gc.AuditState.Stage;
+import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.layout.Format;
+import io.epochstore.core.layout.Parallel;
+import io.epochstore.objectstore.ObjectStoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Schedules the search for chunks that a late PUT re-created after their deletion. Thread-safe.
+ *
+ * <p>The schedule and the cursor are durable and follow the store's clock, so takeovers neither reset nor delay them.
+ */
+final class Auditor {
+    private static final int MAX_CONCURRENT_EPOCHS = 8;
+    private static final int ROTATION_PAGES_PER_STEP = 2;
+
+    /** Limits the rate of listings while many epochs are due. */
+    private static final Duration MIN_PASS_DELAY = Duration.ofSeconds(1);
+
+    private final MaintenanceContext context;
+    private final GcSettings settings;
+    private final OrphanScanner scanner;
+    private final MaintenanceLoop loop;
+
+    Auditor(MaintenanceContext context, GcSettings settings) {
+        this.context = context;
+        this.settings = settings;
+        this.scanner = new OrphanScanner(context);
+        this.loop = new MaintenanceLoop("audit", context);
+    }
+
+    void start() {
+        loop.start(this::runPass);
+    }
+
+    /** Lists all epochs from {@code minimumEpoch} on, without pacing, and blocks until their orphans are marked. */
+    void auditEpochs(long minimumEpoch) {
+        loop.runExclusively(() -> {
+            if (minimumEpoch <= Format.FIRST_EPOCH) {
+                scanner.auditPrefix(
+                        ChunkKey.formatContainerPrefix(context.store().containerId()));
+            } else {
+                forEachEpoch(minimumEpoch, getOwnEpoch(), epoch -> scanner.auditPrefix(formatEpochPrefix(epoch)));
+            }
+        });
+    }
+
+    private Duration runPass() {
+        Optional<AuditState> stored = context.host()
+                .readDurable(version -> version.metadata().getAuditState())
+                .map(AuditState::decode);
+        AuditState state =
+                stored.orElseGet(() -> new AuditState(List.of(), scheduleRotation(Format.FIRST_EPOCH, null)));
+        List<Duration> delays = settings.fencedEpochAuditDelays();
+        var next = new AuditState(
+                IntStream.range(0, delays.size())
+                        .mapToObj(index -> advanceStage(state.getStage(index), delays.get(index)))
+                        .toList(),
+                advanceRotation(state.rotation()));
+        if (stored.isEmpty() || !next.equals(state)) {
+            loop.commitTransaction(
+                    Urgency.IMMEDIATE, transaction -> transaction.rows().putAuditState(next.encode()));
+        }
+        long dueTimeMillis = next.stages().stream()
+                .filter(Stage::isScheduled)
+                .mapToLong(Stage::dueTimeMillis)
+                .reduce(next.rotation().dueTimeMillis(), Math::min);
+        return Duration.ofMillis(Math.clamp(
+                        dueTimeMillis - context.getTimeMillis(),
+                        0,
+                        settings.auditRotationInterval().toMillis()))
+                .plus(MIN_PASS_DELAY);
+    }
+
+    private Stage advanceStage(Stage stage, Duration delay) {
+        long auditedEpoch = stage.auditedEpoch();
+        if (stage.isScheduled() && isDue(stage.dueTimeMillis(), delay)) {
+            auditedEpoch = Math.min(stage.scheduledEpoch(), auditedEpoch + MAX_CONCURRENT_EPOCHS);
+            forEachEpoch(stage.auditedEpoch() + 1, auditedEpoch, scanner::auditFencedEpoch);
+        }
+        long lastFencedEpoch = getOwnEpoch() - 1;
+        return auditedEpoch == stage.scheduledEpoch() && auditedEpoch < lastFencedEpoch
+                ? new Stage(auditedEpoch, lastFencedEpoch, context.getTimeMillis() + delay.toMillis())
+                : new Stage(auditedEpoch, stage.scheduledEpoch(), stage.dueTimeMillis());
+    }
+
+    private Rotation advanceRotation(Rotation rotation) {
+        if (!isDue(rotation.dueTimeMillis(), settings.auditRotationInterval())) {
+            return rotation;
+        }
+        long epoch = rotation.epoch();
+        String cursor = rotation.listCursor();
+        for (int pageCount = 0; pageCount < ROTATION_PAGES_PER_STEP && epoch <= getOwnEpoch(); pageCount++) {
+            cursor = auditRotationPage(formatEpochPrefix(epoch), cursor);
+            if (cursor == null) {
+                epoch++;
+            }
+        }
+        return scheduleRotation(epoch > getOwnEpoch() ? Format.FIRST_EPOCH : epoch, cursor);
+    }
+
+    private @Nullable String auditRotationPage(String prefix, @Nullable String cursor) {
+        try {
+            return scanner.auditPage(prefix, cursor);
+        } catch (ObjectStoreException failure) {
+            if (cursor == null || failure.isRetryable()) {
+                throw failure;
+            }
+            // A store may reject an old cursor. Only this epoch's listing starts again.
+            return scanner.auditPage(prefix, null);
+        }
+    }
+
+    private Rotation scheduleRotation(long epoch, @Nullable String cursor) {
+        return new Rotation(
+                epoch,
+                cursor,
+                context.getTimeMillis() + settings.auditRotationInterval().toMillis());
+    }
+
+    /** A due time far beyond its {@code delay} came from a wrong clock, and must not suspend the audit. */
+    private boolean isDue(long dueTimeMillis, Duration delay) {
+        long remainingMillis = dueTimeMillis - context.getTimeMillis();
+        return remainingMillis <= 0
+                || remainingMillis > delay.plus(settings.maxClockSkew()).toMillis();
+    }
+
+    private void forEachEpoch(long firstEpoch, long lastEpoch, Consumer<Long> action) {
+        Parallel.forEach(
+                context.getScheduler(),
+                "audit-epoch",
+                MAX_CONCURRENT_EPOCHS,
+                LongStream.rangeClosed(firstEpoch, lastEpoch).boxed().toList(),
+                action);
+    }
+
+    private String formatEpochPrefix(long epoch) {
+        return ChunkKey.formatEpochPrefix(context.store().containerId(), epoch);
+    }
+
+    private long getOwnEpoch() {
+        return context.host().getDurableVersion().journal().epoch();
+    }
+}

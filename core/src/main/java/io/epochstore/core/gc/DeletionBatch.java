@@ -1,0 +1,72 @@
+package io.epochstore.core.gc;
+
+import io.epochstore.core.checkpoint.DurableVersion;
+import io.epochstore.core.checkpoint.Transaction;
+import io.epochstore.core.journal.GarbageRange;
+import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.layout.SystemChunkKey;
+import io.epochstore.core.metadata.GarbageRow;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Marks that were read from one durable version. Marks are irrevocable and keys are never reused, so deleting these
+ * chunks is safe at any later time, even for a fenced owner.
+ *
+ * @param journalKeys chunks that the journal marks
+ * @param rows chunks that the tables mark
+ */
+record DeletionBatch(List<ChunkKey> journalKeys, List<GarbageRow> rows) {
+    /** Reads up to {@code maxCount} marks of each kind; those in the tables from {@code firstSequence} on. Blocks. */
+    static DeletionBatch readMarks(DurableVersion version, long firstSequence, int maxCount) {
+        return new DeletionBatch(
+                version.journal().garbage().stream()
+                        .flatMap(GarbageRange::streamKeys)
+                        .limit(maxCount)
+                        .toList(),
+                version.metadata().scanGarbage(firstSequence).limit(maxCount).toList());
+    }
+
+    boolean isEmpty() {
+        return journalKeys.isEmpty() && rows.isEmpty();
+    }
+
+    /** Returns each key once, although the audit can mark a chunk that is already marked. */
+    List<String> formatKeys() {
+        return Stream.concat(journalKeys.stream(), rows.stream().map(GarbageRow::key))
+                .map(ChunkKey::format)
+                .distinct()
+                .toList();
+    }
+
+    DeletionBatch retainKeys(Set<String> keys) {
+        return new DeletionBatch(
+                journalKeys.stream().filter(key -> keys.contains(key.format())).toList(),
+                rows.stream().filter(row -> keys.contains(row.key().format())).toList());
+    }
+
+    /**
+     * Removes the marks of this batch, whose chunks the store has confirmed as absent.
+     *
+     * <p>Removing rows writes a table chunk, which becomes garbage when it is merged. That garbage is marked in the
+     * journal, and removing such a mark changes no row, so an idle container stops writing.
+     */
+    void removeMarks(Transaction transaction) {
+        int firstIndex = 0;
+        for (int index = 1; index <= journalKeys.size(); index++) {
+            if (index == journalKeys.size() || !areConsecutive(journalKeys.get(index - 1), journalKeys.get(index))) {
+                transaction.removeGarbage(journalKeys.get(firstIndex), index - firstIndex);
+                firstIndex = index;
+            }
+        }
+        if (!rows.isEmpty()) {
+            transaction.rows().removeGarbage(rows);
+        }
+    }
+
+    private static boolean areConsecutive(ChunkKey first, ChunkKey second) {
+        return first instanceof SystemChunkKey key
+                && key.withOffset(key.offset() + 1).equals(second);
+    }
+}

@@ -1,0 +1,19 @@
+package io.epochstore.core.gc;
+
+/** What one version of a container's metadata says about a listed key. */
+public enum KeyStatus {
+    /** An epoch record, or a seal that an epoch record names. */
+    PERMANENT,
+    /** Referenced, or a log or journal slot that is live or that the epoch's owner may have written since. */
+    LIVE,
+    /** Named by a pending intent. */
+    INTENDED,
+    /** Marked by the journal. */
+    MARKED,
+    /** No version can reference it again. It is an orphan, unless a row of the garbage queue marks it. */
+    UNREFERENCED,
+    /** Of an epoch after the version's, which knows nothing about it. */
+    NEWER_EPOCH,
+    /** Not a key that this container writes. */
+    UNKNOWN
+}

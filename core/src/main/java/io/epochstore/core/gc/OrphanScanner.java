@@ -1,0 +1,118 @@
+package io.epochstore.core.gc;
+
+import com.google.common.base.CharMatcher;
+import io.epochstore.core.checkpoint.MaintenanceContext;
+import io.epochstore.core.checkpoint.Urgency;
+import io.epochstore.core.journal.GarbageRange;
+import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.Parallel;
+import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.objectstore.ListPage;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds stored chunks that nothing references, and marks them. Thread-safe; its methods block. */
+final class OrphanScanner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OrphanScanner.class);
+    private static final List<String> SYSTEM_SEGMENT_PREFIXES = List.of("log/", "journal/", "pack/", "table/");
+
+    private final MaintenanceContext context;
+    private final ContainerStore store;
+
+    OrphanScanner(MaintenanceContext context) {
+        this.context = context;
+        this.store = context.store();
+    }
+
+    /**
+     * Marks what the owner of the fenced {@code epoch} has written late, at a cost that does not depend on its user data.
+     *
+     * <p>Only the system segments are listed. A fenced owner can start the PUT of a segment chunk only if its intent was
+     * pending at the takeover, and the next epoch's record names those, so they are probed by key.
+     */
+    void auditFencedEpoch(long epoch) {
+        String epochPrefix = ChunkKey.formatEpochPrefix(store.containerId(), epoch);
+        Parallel.forEach(
+                context.getScheduler(),
+                "audit-list",
+                SYSTEM_SEGMENT_PREFIXES.size(),
+                SYSTEM_SEGMENT_PREFIXES,
+                prefix -> auditPrefix(epochPrefix + prefix));
+        List<String> intendedKeys = KeyClassifier.readSuccessorRecord(store, epoch).snapshot().garbage().stream()
+                .map(GarbageRange::firstKey)
+                .filter(key -> key instanceof SegmentChunkKey && key.epoch() == epoch)
+                .map(ChunkKey::format)
+                .toList();
+        List<Optional<String>> storedKeys = Parallel.map(
+                context.getScheduler(),
+                "audit-probe",
+                Sweeps.MAX_CONCURRENT_LOOKUPS,
+                intendedKeys,
+                key -> Optional.of(key).filter(store.objects()::exists));
+        markOrphans(storedKeys.stream().flatMap(Optional::stream).toList());
+    }
+
+    void auditPrefix(String prefix) {
+        String cursor = null;
+        do {
+            cursor = auditPage(prefix, cursor);
+        } while (cursor != null);
+    }
+
+    /** Audits the page at {@code cursor}, and returns the cursor of the next page or null. */
+    @Nullable
+    String auditPage(String prefix, @Nullable String cursor) {
+        ListPage page = store.objects().list(prefix, cursor);
+        markOrphans(page.objects().stream().map(ListPage.Entry::key).toList());
+        return page.nextCursor();
+    }
+
+    /** Each of {@code storedKeys} must have been seen in the store before this call: see {@link KeyClassifier}. */
+    private void markOrphans(List<String> storedKeys) {
+        List<KeyStatus> statuses = context.host().readDurable(version -> {
+            var classifier = new KeyClassifier(store, version.journal(), version.metadata());
+            return Parallel.map(
+                    context.getScheduler(),
+                    "audit-classify",
+                    Sweeps.MAX_CONCURRENT_LOOKUPS,
+                    storedKeys,
+                    classifier::classifyKey);
+        });
+        List<String> unknownKeys = selectKeys(storedKeys, statuses, KeyStatus.UNKNOWN);
+        if (!unknownKeys.isEmpty()) {
+            LOGGER.warn(
+                    "Container {}: the audit leaves {} unknown keys in the store, first {}",
+                    store.containerId(),
+                    unknownKeys.size(),
+                    CharMatcher.javaIsoControl().replaceFrom(unknownKeys.getFirst(), '?'));
+        }
+        List<ChunkKey> orphans = selectKeys(storedKeys, statuses, KeyStatus.UNREFERENCED).stream()
+                .map(key -> ChunkKey.parse(key).orElseThrow())
+                .toList();
+        if (!orphans.isEmpty()) {
+            LOGGER.info(
+                    "Container {}: the audit marks {} unreferenced chunks, first {}",
+                    store.containerId(),
+                    orphans.size(),
+                    orphans.getFirst());
+            long timeMillis = context.getTimeMillis();
+            context.getScheduler()
+                    .await(context.submitTransaction(
+                            Urgency.IMMEDIATE,
+                            transaction -> orphans.forEach(
+                                    key -> transaction.rows().addGarbage(key, /* sizeBytes= */ 0, timeMillis))));
+        }
+    }
+
+    private static List<String> selectKeys(List<String> keys, List<KeyStatus> statuses, KeyStatus status) {
+        return IntStream.range(0, keys.size())
+                .filter(index -> statuses.get(index) == status)
+                .mapToObj(keys::get)
+                .toList();
+    }
+}

@@ -1,0 +1,92 @@
+package io.epochstore.core.gc;
+
+import com.google.common.collect.Comparators;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.checkpoint.MaintenanceContext;
+import io.epochstore.core.checkpoint.MaintenanceLoop;
+import io.epochstore.core.checkpoint.Urgency;
+import io.epochstore.core.metadata.MetadataBatch;
+import io.epochstore.core.metadata.MetadataView;
+import io.epochstore.core.metadata.WriterRow;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes the rows of writers that are idle and whose last append is truncated. The second condition means that a retry
+ * can never duplicate a retained append, however late it comes. Thread-safe.
+ */
+final class WriterExpirer {
+    /** The number of sweeps per idle timeout: about one an hour at the default of seven days. */
+    private static final int SWEEPS_PER_TIMEOUT = 168;
+
+    private static final UUID LOWEST_WRITER_ID = new UUID(0, 0);
+
+    private final MaintenanceContext context;
+    private final GcSettings settings;
+    private final ExpiryClock clock;
+    private final MaintenanceLoop loop;
+
+    /** Confined to the loop; null before the first pass. */
+    private @Nullable WriterKey nextKey;
+
+    WriterExpirer(MaintenanceContext context, GcSettings settings, ExpiryClock clock) {
+        this.context = context;
+        this.settings = settings;
+        this.clock = clock;
+        this.loop = new MaintenanceLoop("writer-expiry", context);
+    }
+
+    void start() {
+        loop.start(this::runPass);
+    }
+
+    private Duration runPass() {
+        OptionalLong timeMillis = clock.readSafeTimeMillis();
+        if (timeMillis.isEmpty()) {
+            return settings.interval();
+        }
+        long cutoffMillis =
+                timeMillis.getAsLong() - settings.writerIdleTimeout().toMillis();
+        WriterKey firstKey =
+                nextKey != null ? nextKey : new WriterKey(Sweeps.chooseFirstSegmentId(context), LOWEST_WRITER_ID);
+        // The additional row is the first of the next page.
+        List<WriterRow> page = context.host()
+                .readDurable(version -> version.metadata()
+                        .scanAllWriters(firstKey)
+                        .limit(settings.batchSize() + 1L)
+                        .toList());
+        boolean lastPage = page.size() <= settings.batchSize();
+        nextKey = lastPage ? new WriterKey(0, LOWEST_WRITER_ID) : page.getLast().getKey();
+
+        List<WriterKey> expiredKeys =
+                context.host().readDurable(version -> findExpiredKeys(version.metadata(), page, cutoffMillis));
+        if (!expiredKeys.isEmpty()) {
+            loop.commitTransaction(Urgency.NEXT_CHECKPOINT, transaction -> {
+                // A checkpoint may have updated a row since the scan.
+                MetadataBatch rows = transaction.rows();
+                List<WriterRow> writers = rows.getWriters(expiredKeys).stream()
+                        .flatMap(Optional::stream)
+                        .toList();
+                findExpiredKeys(rows, writers, cutoffMillis).forEach(rows::deleteWriter);
+            });
+        }
+        return lastPage
+                ? Comparators.max(
+                        settings.interval(), settings.writerIdleTimeout().dividedBy(SWEEPS_PER_TIMEOUT))
+                : settings.interval();
+    }
+
+    private static List<WriterKey> findExpiredKeys(MetadataView rows, List<WriterRow> writers, long cutoffMillis) {
+        return writers.stream()
+                .filter(writer -> writer.lastActiveTimeMillis() < cutoffMillis)
+                .filter(writer -> rows.getSegment(writer.segmentId())
+                        .filter(segment -> writer.lastAppendEndOffset() <= segment.startOffset())
+                        .isPresent())
+                .map(WriterRow::getKey)
+                .toList();
+    }
+}
