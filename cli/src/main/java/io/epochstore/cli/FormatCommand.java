@@ -11,6 +11,7 @@ import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -23,12 +24,8 @@ final class FormatCommand implements Runnable {
     @Spec
     private CommandSpec spec;
 
-    @Option(
-            names = "--store",
-            required = true,
-            paramLabel = "URI",
-            description = "Comma-separated s3://bucket[/prefix][?endpoint=URL&region=NAME].")
-    private String store;
+    @Mixin
+    private StoreOption store;
 
     @Option(
             names = "--containers",
@@ -47,7 +44,7 @@ final class FormatCommand implements Runnable {
                     spec.commandLine(),
                     "--containers must be between 1 and " + Format.MAX_CONTAINERS + ", but is " + containerCount);
         }
-        List<StoreUri> uris = StoreUri.parseList(store);
+        List<StoreUri> uris = store.parseUris();
         Environment environment = SystemEnvironment.create();
         try (S3Stores stores = S3Stores.open(uris, environment, ByteBufAllocator.DEFAULT, "format")) {
             List<RetryingObjectStore> buckets = stores.getBuckets().stream()

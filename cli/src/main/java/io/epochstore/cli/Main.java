@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
             FormatCommand.class,
             NodeCommand.class,
             ZooKeeperCommand.class,
+            FsckCommand.class,
             DevCommand.class,
             SegmentCommands.class,
             ContainerCommands.class,

@@ -5,6 +5,7 @@ public final class CorruptObjectException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final String key;
+    private final String detail;
     private final boolean missing;
 
     public CorruptObjectException(String key, String detail) {
@@ -18,6 +19,7 @@ public final class CorruptObjectException extends RuntimeException {
     private CorruptObjectException(String key, String detail, boolean missing) {
         super("object " + key + " is " + (missing ? "missing" : "corrupt") + ": " + detail);
         this.key = key;
+        this.detail = detail;
         this.missing = missing;
     }
 
@@ -28,6 +30,11 @@ public final class CorruptObjectException extends RuntimeException {
 
     public String getKey() {
         return key;
+    }
+
+    /** Returns the message without the key. */
+    public String getDetail() {
+        return detail;
     }
 
     public boolean isMissing() {

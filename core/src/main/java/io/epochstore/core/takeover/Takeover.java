@@ -95,7 +95,8 @@ public final class Takeover {
      * @throws CorruptObjectException if a needed object is damaged or lost
      */
     public Optional<RecoveredState> recoverReadOnly(TakeoverHint hint) {
-        EpochRecovery recovery = openLatestEpoch(hint.epoch()).orElse(null);
+        EpochRecovery recovery =
+                prefetched != null ? prefetched : openLatestEpoch(hint.epoch()).orElse(null);
         for (int attempt = 1; recovery != null; attempt++) {
             Optional<RecoveredState> state = Optional.empty();
             try {

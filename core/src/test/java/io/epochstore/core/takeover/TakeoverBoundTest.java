@@ -26,8 +26,8 @@ class TakeoverBoundTest {
         PREFETCHED_HANDOFF(2, 20),
         EXACT_HINT(5, 600),
         EPOCH_HINT(8, 700),
-        NO_HINT(12, 900),
-        NO_HINT_LIVE_WRITER(31, 2500);
+        NO_HINT(11, 900),
+        NO_HINT_LIVE_WRITER(29, 2500);
 
         final int maxRoundTrips;
         final int maxRequests;

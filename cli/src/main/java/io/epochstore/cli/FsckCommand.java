@@ -1,0 +1,95 @@
+package io.epochstore.cli;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochstore.core.fsck.Fsck;
+import io.epochstore.core.fsck.FsckOptions;
+import io.epochstore.core.fsck.FsckReport;
+import io.epochstore.core.fsck.Problem;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Checks the store and prints the report. */
+@Command(
+        name = "fsck",
+        description = {
+            "Check the store for gaps and for missing, corrupt and leaked objects.",
+            "Needs no node and writes nothing. Exits with 7 if it finds a problem."
+        })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class FsckCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private StoreOption store;
+
+    @Option(
+            names = "--payload-fraction",
+            defaultValue = "1",
+            paramLabel = "F",
+            description = "The share of chunks whose payload is read and verified.")
+    private double payloadFraction;
+
+    @Option(
+            names = "--first-epoch",
+            defaultValue = "1",
+            paramLabel = "N",
+            description = "Do not list the objects of earlier epochs.")
+    private long firstEpoch;
+
+    @Option(
+            names = "--history-fraction",
+            defaultValue = "1",
+            paramLabel = "F",
+            description = "The share of segment chunks before --first-epoch that is checked.")
+    private double historyFraction;
+
+    @Option(names = "--json", description = "Print the report as JSON.")
+    private boolean json;
+
+    @Override
+    public Integer call() {
+        FsckReport report = checkStore(new FsckOptions(payloadFraction, firstEpoch, historyFraction));
+        ObjectNode fields = new ObjectMapper().valueToTree(report);
+        fields.put("segments", report.segments().size());
+        PrintWriter output = spec.commandLine().getOut();
+        if (json) {
+            output.println(fields.toPrettyString());
+        } else {
+            fields.remove("problems");
+            fields.properties().forEach(field -> output.printf("%-21s %s%n", field.getKey(), field.getValue()));
+            for (Problem problem : report.problems()) {
+                // An unknown key can contain any character.
+                output.printf(
+                        "%s %s: %s%n", problem.type(), problem.subject().replaceAll("\\p{Cc}", "?"), problem.detail());
+            }
+        }
+        return report.hasProblems() ? ErrorReporter.EXIT_DATA_CORRUPTED : 0;
+    }
+
+    private FsckReport checkStore(FsckOptions options) {
+        Environment environment = SystemEnvironment.create();
+        UnaryOperator<ObjectStore> addRetries =
+                objects -> new RetryingObjectStore(objects, environment, RetryPolicy.BOUNDED);
+        try (S3Stores stores = S3Stores.open(store.parseUris(), environment, ByteBufAllocator.DEFAULT, "fsck")) {
+            ClusterRecord cluster = ClusterRecord.load(
+                    stores.getBuckets().stream().map(addRetries).toList());
+            return new Fsck(addRetries.apply(stores.getStore()), cluster, environment, options).run();
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package io.epochstore.cli;
+
+import io.epochstore.objectstore.s3.StoreUri;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The {@code --store} option of the commands that access the object store directly. */
+@SuppressWarnings("NullAway.Init") // picocli sets the field.
+final class StoreOption {
+    @Option(
+            names = "--store",
+            required = true,
+            paramLabel = "URI",
+            description = "Comma-separated s3://bucket[/prefix][?endpoint=URL&region=NAME].")
+    private String uris;
+
+    List<StoreUri> parseUris() {
+        return StoreUri.parseList(uris);
+    }
+}

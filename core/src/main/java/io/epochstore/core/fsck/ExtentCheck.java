@@ -1,0 +1,124 @@
+package io.epochstore.core.fsck;
+
+import static io.epochstore.core.fsck.ContainerInspector.PAGE_SIZE;
+
+import io.epochstore.core.layout.PackKey;
+import io.epochstore.core.metadata.ExtentRow;
+import io.epochstore.core.metadata.MetadataView;
+import io.epochstore.core.metadata.PackRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Checks that extents cover each segment without a gap or overlap, and verifies the segment chunks that they reference. */
+final class ExtentCheck {
+    /**
+     * Consecutive extents of one version.
+     *
+     * @param startOffset the offset that the first extent must contain
+     * @param unlisted the packed extents that their pack's row does not list, and so does not keep alive
+     */
+    private record Page(long startOffset, long segmentLength, List<ExtentRow> extents, List<ExtentRow> unlisted) {}
+
+    private final ContainerInspector inspector;
+    private final FsckOptions options;
+    private final Findings findings;
+    private final List<ExtentRow> pendingChunks = new ArrayList<>();
+
+    ExtentCheck(ContainerInspector inspector, FsckOptions options, Findings findings) {
+        this.inspector = inspector;
+        this.options = options;
+        this.findings = findings;
+    }
+
+    void verifySegments(List<FsckReport.Segment> segments) {
+        segments.forEach(segment -> verifySegment(segment.segmentId()));
+        verifyPendingChunks();
+    }
+
+    private void verifySegment(long segmentId) {
+        Optional<Page> next = readPage(segmentId, 0);
+        while (next.isPresent()) {
+            Page page = next.get();
+            long endOffset = verifyContiguity(segmentId, page);
+            page.unlisted()
+                    .forEach(extent -> findings.addProblem(
+                            Problem.Type.CORRUPT,
+                            extent.chunk().format(),
+                            "its row does not list " + extent.getLocation()));
+            page.extents().stream().filter(this::selectChunk).forEach(pendingChunks::add);
+            if (pendingChunks.size() >= PAGE_SIZE) {
+                verifyPendingChunks();
+            }
+            if (page.extents().size() < PAGE_SIZE) {
+                if (endOffset != page.segmentLength()) {
+                    findings.addGap(segmentId, "the extents end", page.segmentLength(), endOffset);
+                }
+                return;
+            }
+            next = readPage(segmentId, endOffset);
+        }
+    }
+
+    /** Returns empty if the segment is deleted, or exists only in the live log. */
+    private Optional<Page> readPage(long segmentId, long offset) {
+        return inspector.runQuery(version -> {
+            MetadataView metadata = version.metadata();
+            return metadata.getSegment(segmentId)
+                    .filter(row -> !row.isDeleted())
+                    .map(row -> {
+                        long startOffset = Math.max(offset, row.startOffset());
+                        List<ExtentRow> extents = metadata.scanExtents(segmentId, startOffset)
+                                .limit(PAGE_SIZE)
+                                .toList();
+                        return new Page(
+                                startOffset,
+                                row.length(),
+                                extents,
+                                extents.stream()
+                                        .filter(extent -> isUnlisted(metadata, extent))
+                                        .toList());
+                    });
+        });
+    }
+
+    private static boolean isUnlisted(MetadataView metadata, ExtentRow extent) {
+        return extent.chunk() instanceof PackKey key
+                && metadata.getPack(key)
+                        .filter(pack -> pack.liveExtents().contains(PackRow.LiveExtent.of(extent)))
+                        .isEmpty();
+    }
+
+    /** Returns the offset at which {@code page} ends. */
+    private long verifyContiguity(long segmentId, Page page) {
+        // The first extent may start earlier: it may be partly truncated, or merged since the previous page.
+        long expectedOffset = page.extents().isEmpty()
+                ? page.startOffset()
+                : Math.min(page.startOffset(), page.extents().getFirst().startOffset());
+        for (ExtentRow extent : page.extents()) {
+            if (extent.startOffset() != expectedOffset) {
+                findings.addGap(
+                        segmentId, "the extent in " + extent.chunk() + " starts", expectedOffset, extent.startOffset());
+            }
+            expectedOffset = extent.getEndOffset();
+        }
+        return expectedOffset;
+    }
+
+    private boolean selectChunk(ExtentRow extent) {
+        return !extent.isPacked()
+                && (extent.chunk().epoch() >= options.firstEpoch() || inspector.drawSample(options.historyFraction()));
+    }
+
+    private void verifyPendingChunks() {
+        inspector.verifyAll(
+                pendingChunks,
+                extent ->
+                        inspector.verifyChunk(extent.chunk(), List.of(extent.getLocation()), options.payloadFraction()),
+                (version, extent) -> version.metadata()
+                        .findExtent(extent.segmentId(), extent.startOffset())
+                        .filter(latest -> latest.chunk().equals(extent.chunk()))
+                        .isPresent());
+        pendingChunks.clear();
+    }
+}

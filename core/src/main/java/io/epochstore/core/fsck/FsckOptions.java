@@ -1,0 +1,29 @@
+package io.epochstore.core.fsck;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.layout.Format;
+
+/**
+ * How much of the store a check reads. Tables and contiguity are always checked in full.
+ *
+ * @param payloadFraction the share of checked chunks whose payload is read and verified, beyond the header or footer
+ * @param firstEpoch objects of earlier epochs are not listed, and their records and seals are not checked
+ * @param historyFraction the share of the segment chunks of those earlier epochs that is checked
+ */
+public record FsckOptions(double payloadFraction, long firstEpoch, double historyFraction) {
+    /** Lists every object and verifies every retained byte. */
+    public static final FsckOptions FULL = new FsckOptions(1, Format.FIRST_EPOCH, 1);
+
+    public FsckOptions {
+        checkArgument(
+                payloadFraction >= 0 && payloadFraction <= 1,
+                "payload fraction %s is not between 0 and 1",
+                payloadFraction);
+        checkArgument(firstEpoch >= Format.FIRST_EPOCH, "first epoch %s is below %s", firstEpoch, Format.FIRST_EPOCH);
+        checkArgument(
+                historyFraction >= 0 && historyFraction <= 1,
+                "history fraction %s is not between 0 and 1",
+                historyFraction);
+    }
+}

@@ -1,0 +1,153 @@
+package io.epochstore.core.fsck;
+
+import io.epochstore.core.fsck.Findings.Total;
+import io.epochstore.core.gc.KeyClassifier;
+import io.epochstore.core.gc.KeyStatus;
+import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.Format;
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.layout.PackKey;
+import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.core.metadata.GarbageRow;
+import io.epochstore.objectstore.ListPage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * Finds leaked and unknown objects, and marks on chunks that are still referenced.
+ *
+ * <p>A listed key is leaked only if a version recovered after the listing neither needs nor marks it, and the key still
+ * exists after that. Without the last step, a chunk collected during the check would be reported.
+ */
+final class ListingCheck {
+    /** Each batch of suspects costs one recovery and one scan of the garbage table. */
+    private static final int MAX_SUSPECTS = 50_000;
+
+    private final ContainerInspector inspector;
+    private final ContainerStore store;
+    private final FsckOptions options;
+    private final Findings findings;
+    private final List<String> suspects = new ArrayList<>();
+
+    ListingCheck(ContainerInspector inspector, FsckOptions options, Findings findings) {
+        this.inspector = inspector;
+        this.store = inspector.getStore();
+        this.options = options;
+        this.findings = findings;
+    }
+
+    void compareWithMetadata() {
+        inspector.getVersion().journal().garbage().forEach(range -> countMarks(range.count(), range.sizeBytes()));
+        forEachGarbagePage(this::checkMarks);
+        if (options.firstEpoch() == Format.FIRST_EPOCH) {
+            checkPrefix(ChunkKey.formatContainerPrefix(store.containerId()));
+        } else {
+            LongStream.rangeClosed(
+                            options.firstEpoch(),
+                            inspector.getVersion().journal().epoch())
+                    .forEach(epoch -> checkPrefix(ChunkKey.formatEpochPrefix(store.containerId(), epoch)));
+        }
+        confirmSuspects();
+    }
+
+    private void checkMarks(List<GarbageRow> rows) {
+        countMarks(rows.size(), rows.stream().mapToLong(GarbageRow::sizeBytes).sum());
+        classifyKeys(rows.stream().map(row -> row.key().format()).toList()).forEach((key, status) -> {
+            if (status == KeyStatus.LIVE || status == KeyStatus.PERMANENT) {
+                findings.addProblem(
+                        Problem.Type.CORRUPT, key, "it is marked for deletion, but its status is " + status);
+            }
+        });
+    }
+
+    private void checkPrefix(String prefix) {
+        String cursor = null;
+        do {
+            ListPage page = store.objects().list(prefix, cursor);
+            page.objects().forEach(this::countObject);
+            classifyKeys(page.objects().stream().map(ListPage.Entry::key).toList())
+                    .forEach((key, status) -> {
+                        if (status == KeyStatus.UNKNOWN) {
+                            findings.addProblem(Problem.Type.UNKNOWN, key, "the key is not in the layout");
+                        } else if (isUnaccounted(status)) {
+                            suspects.add(key);
+                        }
+                    });
+            if (suspects.size() >= MAX_SUSPECTS) {
+                confirmSuspects();
+            }
+            cursor = page.nextCursor();
+        } while (cursor != null);
+    }
+
+    private void confirmSuspects() {
+        if (suspects.isEmpty()) {
+            return;
+        }
+        inspector.refreshVersion();
+        Map<String, KeyStatus> unaccounted = classifyKeys(suspects);
+        suspects.clear();
+        unaccounted.values().removeIf(status -> !isUnaccounted(status));
+        forEachGarbagePage(
+                rows -> rows.forEach(row -> unaccounted.remove(row.key().format())));
+        List<String> keys = List.copyOf(unaccounted.keySet());
+        List<Boolean> present = inspector.mapInParallel(keys, store.objects()::exists);
+        for (int index = 0; index < keys.size(); index++) {
+            if (present.get(index)) {
+                findings.addProblem(Problem.Type.LEAKED, keys.get(index), "it is not referenced, intended or marked");
+            }
+        }
+    }
+
+    private static boolean isUnaccounted(KeyStatus status) {
+        return status == KeyStatus.UNREFERENCED || status == KeyStatus.NEWER_EPOCH;
+    }
+
+    private Map<String, KeyStatus> classifyKeys(List<String> keys) {
+        return inspector.runQuery(version -> {
+            var classifier = new KeyClassifier(store, version.journal(), version.metadata());
+            Map<String, KeyStatus> statuses = new LinkedHashMap<>();
+            inspector
+                    .mapInParallel(keys, key -> Map.entry(key, classifier.classifyKey(key)))
+                    .forEach(entry -> statuses.put(entry.getKey(), entry.getValue()));
+            return statuses;
+        });
+    }
+
+    private void forEachGarbagePage(Consumer<List<GarbageRow>> action) {
+        List<GarbageRow> rows = readGarbagePage(0);
+        action.accept(rows);
+        while (rows.size() == ContainerInspector.PAGE_SIZE) {
+            rows = readGarbagePage(rows.getLast().sequence() + 1);
+            action.accept(rows);
+        }
+    }
+
+    private List<GarbageRow> readGarbagePage(long firstSequence) {
+        return inspector.runQuery(version -> version.metadata()
+                .scanGarbage(firstSequence)
+                .limit(ContainerInspector.PAGE_SIZE)
+                .toList());
+    }
+
+    private void countMarks(long count, long sizeBytes) {
+        findings.addToTotal(Total.MARKED_OBJECTS, count);
+        findings.addToTotal(Total.MARKED_BYTES, sizeBytes);
+    }
+
+    private void countObject(ListPage.Entry entry) {
+        findings.addToTotal(Total.STORED_OBJECTS, 1);
+        findings.addToTotal(Total.STORED_BYTES, entry.sizeBytes());
+        switch (ChunkKey.parse(entry.key()).orElse(null)) {
+            case SegmentChunkKey _ -> findings.addToTotal(Total.SEGMENT_CHUNK_BYTES, entry.sizeBytes());
+            case PackKey _ -> findings.addToTotal(Total.PACK_BYTES, entry.sizeBytes());
+            case LogKey _ -> findings.addToTotal(Total.LOG_BYTES, entry.sizeBytes());
+            case null, default -> {}
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.epochstore.core.fsck;
+
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.Envelope;
+import io.epochstore.core.layout.EpochKey;
+import io.epochstore.core.layout.SystemChunkKey;
+import io.epochstore.core.layout.TableChunkDescriptor;
+import io.epochstore.core.log.LogHeader;
+import io.epochstore.core.log.LogReader;
+import io.epochstore.core.log.SegmentOperations;
+import io.epochstore.core.table.KeyBound;
+import io.epochstore.core.takeover.EpochRecord;
+import io.epochstore.objectstore.ByteRange;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** Verifies the objects that recovery does not read in full: log payloads, table chunks, old epoch records and seals. */
+final class SystemChunkCheck {
+    private final ContainerInspector inspector;
+    private final ContainerStore store;
+    private final FsckOptions options;
+    private final Findings findings;
+
+    SystemChunkCheck(ContainerInspector inspector, FsckOptions options, Findings findings) {
+        this.inspector = inspector;
+        this.store = inspector.getStore();
+        this.options = options;
+        this.findings = findings;
+    }
+
+    void verifyLogPayloads() {
+        List<LogHeader> sample = inspector.getVersion().liveLog().stream()
+                .filter(_ -> inspector.drawSample(options.payloadFraction()))
+                .toList();
+        inspector.verifyAll(
+                sample,
+                this::verifyLogChunk,
+                (version, header) -> version.journal().isLiveLog(header.key()));
+    }
+
+    /** Returns whether all table chunks are intact. */
+    boolean verifyTables() {
+        return inspector.verifyAll(
+                inspector.getVersion().journal().tables(),
+                this::verifyTableChunk,
+                (_, table) -> inspector.isLiveTable(table.key().format()));
+    }
+
+    /** Verifies the epoch records and the seals that they name, and returns whether the records are intact. */
+    boolean verifyEpochRecords() {
+        long latestEpoch = inspector.getVersion().journal().epoch();
+        boolean intact = true;
+        for (long first = options.firstEpoch(); first <= latestEpoch; first += ContainerInspector.PAGE_SIZE) {
+            List<Long> epochs = LongStream.rangeClosed(first, latestEpoch)
+                    .limit(ContainerInspector.PAGE_SIZE)
+                    .boxed()
+                    .toList();
+            intact &= inspector.verifyAll(epochs, this::verifyEpochRecord, (_, _) -> true);
+        }
+        return intact;
+    }
+
+    private long verifyLogChunk(LogHeader header) {
+        new LogReader(store)
+                .readChunk(header)
+                .orElseThrow(() -> CorruptObjectException.forMissingObject(header.key(), "it is in the live log"))
+                .close();
+        return header.segments().stream()
+                .mapToLong(SegmentOperations::payloadLength)
+                .sum();
+    }
+
+    private long verifyTableChunk(TableChunkDescriptor table) {
+        // A scan verifies each block that it loads.
+        inspector
+                .getTables()
+                .openView(List.of(table))
+                .scan(table.firstKey(), KeyBound.afterPrefix(table.lastKey()))
+                .forEach(_ -> {});
+        return 0;
+    }
+
+    private long verifyEpochRecord(long epoch) {
+        EpochRecord epochRecord = EpochRecord.read(store, epoch)
+                .orElseThrow(() -> CorruptObjectException.forMissingObject(
+                        new EpochKey(store.containerId(), epoch), "epoch records are permanent"));
+        for (SystemChunkKey key : epochRecord.getPermanentSeals()) {
+            try {
+                verifySeal(key, epochRecord.getKey() + " names it as a permanent seal");
+            } catch (CorruptObjectException exception) {
+                findings.addDamage(exception);
+            }
+        }
+        return 0;
+    }
+
+    private void verifySeal(SystemChunkKey key, String reason) {
+        byte[] bytes = store.objects()
+                .readBytes(key.format(), ByteRange.all())
+                .orElseThrow(() -> CorruptObjectException.forMissingObject(key, reason));
+        if (Envelope.decodeUnlessSeal(store.clusterId(), key, bytes).isPresent()) {
+            throw new CorruptObjectException(key, "it holds a fenced owner's content, but " + reason);
+        }
+    }
+}
