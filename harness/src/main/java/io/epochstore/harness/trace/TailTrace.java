@@ -1,0 +1,130 @@
+package io.epochstore.harness.trace;
+
+import com.google.common.primitives.ImmutableLongArray;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one subscription received, from the end of the preloaded bytes on. Thread-safe.
+ *
+ * <p>A subscriber can receive bytes before their writer receives the acknowledgement. Such bytes are buffered until
+ * the segment's trace knows which append they belong to.
+ */
+public final class TailTrace {
+    private record Delivery(long offset, ByteBuffer data) {}
+
+    /** The delivery time recorded for a range that was truncated before the subscriber reached it. */
+    private static final long SKIPPED = 0;
+
+    private final SegmentTrace segmentTrace;
+    private final Violations violations;
+    private final Deque<Delivery> uncheckedDeliveries = new ArrayDeque<>();
+    /** Pairs of an end offset and the time at which the subscriber reached it. */
+    private final ImmutableLongArray.Builder progress = ImmutableLongArray.builder();
+
+    private long nextOffset;
+
+    public TailTrace(SegmentTrace segmentTrace, Violations violations) {
+        this.segmentTrace = segmentTrace;
+        this.violations = violations;
+        nextOffset = segmentTrace.getSegment().preloadedLength();
+    }
+
+    public SegmentTrace getSegmentTrace() {
+        return segmentTrace;
+    }
+
+    public synchronized long getNextOffset() {
+        return nextOffset;
+    }
+
+    /** Records a delivery, and takes ownership of {@code data}. */
+    public synchronized void recordDelivery(long offset, ByteBuffer data, long timeMicros) {
+        if (offset != nextOffset) {
+            violations.add(
+                    ViolationKind.TAIL_DISCONTINUITY,
+                    "%s delivered offset %d; expected %d",
+                    segmentTrace.getSegment(),
+                    offset,
+                    nextOffset);
+        }
+        nextOffset = offset + data.remaining();
+        progress.add(nextOffset).add(timeMicros);
+        uncheckedDeliveries.add(new Delivery(offset, data));
+    }
+
+    /** Records that the subscription continues at the segment's new {@code startOffset}. */
+    public synchronized void recordTruncation(long startOffset) {
+        nextOffset = Math.max(nextOffset, startOffset);
+        progress.add(nextOffset).add(SKIPPED);
+    }
+
+    /** Compares the buffered deliveries whose appends have been acknowledged. */
+    public void checkDeliveries() {
+        for (Delivery delivery = pollVerifiable(); delivery != null; delivery = pollVerifiable()) {
+            segmentTrace.checkBytes(delivery.offset(), delivery.data());
+        }
+    }
+
+    /** Returns whether every acknowledged byte has been delivered, or no longer can be. */
+    public boolean isCaughtUp() {
+        return segmentTrace.isDeletionRequested() || getNextOffset() >= segmentTrace.getVerifiableLength();
+    }
+
+    /** Checks, once no append is in progress, that exactly the acknowledged bytes were delivered. */
+    public void checkCompleteness() {
+        checkDeliveries();
+        long length = segmentTrace.getVerifiableLength();
+        if (!isCaughtUp() || getNextOffset() > length) {
+            violations.add(
+                    getNextOffset() > length ? ViolationKind.STRAY_BYTES : ViolationKind.TAIL_DISCONTINUITY,
+                    "%s was delivered up to offset %d, but acknowledged up to %d",
+                    segmentTrace.getSegment(),
+                    getNextOffset(),
+                    length);
+        }
+    }
+
+    /** Passes each delivered append to {@code action}, with the time at which its last byte arrived. */
+    public synchronized void forEachDelivery(ObjLongConsumer<Append> action) {
+        ImmutableLongArray pairs = progress.build();
+        int index = 0;
+        for (AcknowledgedAppend entry : segmentTrace.getAppends()) {
+            while (index < pairs.length() && pairs.get(index) < entry.getEndOffset()) {
+                index += 2;
+            }
+            if (index < pairs.length() && pairs.get(index + 1) != SKIPPED) {
+                action.accept(entry.append(), pairs.get(index + 1));
+            }
+        }
+    }
+
+    synchronized void writeTo(DataOutput output) throws IOException {
+        long[] values = progress.build().toArray();
+        output.writeLong(nextOffset);
+        output.writeInt(values.length);
+        for (long value : values) {
+            output.writeLong(value);
+        }
+    }
+
+    synchronized void readFrom(DataInput input) throws IOException {
+        nextOffset = input.readLong();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            progress.add(input.readLong());
+        }
+    }
+
+    private synchronized @Nullable Delivery pollVerifiable() {
+        Delivery first = uncheckedDeliveries.peek();
+        return first != null && first.offset() + first.data().remaining() <= segmentTrace.getVerifiableLength()
+                ? uncheckedDeliveries.poll()
+                : null;
+    }
+}

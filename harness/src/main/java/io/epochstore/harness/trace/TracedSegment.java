@@ -1,0 +1,33 @@
+package io.epochstore.harness.trace;
+
+import io.epochstore.protocol.Routing;
+
+/**
+ * The constant properties of a segment in a run.
+ *
+ * @param payloadSeed distinguishes this segment's payloads from those of all others
+ * @param preloadedLength the offset of the run's first append
+ * @param retentionMillis the age limit, or 0 if there is none
+ */
+public record TracedSegment(String name, long id, long payloadSeed, long preloadedLength, long retentionMillis) {
+    public int computeContainerId() {
+        return Routing.getContainerOfSegment(id);
+    }
+
+    /** Computes the bytes of {@code append}. */
+    public byte[] createPayload(Append append) {
+        byte[] payload = new byte[append.length()];
+        fillPayload(append, 0, payload, 0, payload.length);
+        return payload;
+    }
+
+    void fillPayload(Append append, int position, byte[] target, int targetIndex, int length) {
+        long key = Payloads.computeKey(payloadSeed, append.writer(), append.sequence());
+        Payloads.fillBytes(key, position, target, targetIndex, length);
+    }
+
+    @Override
+    public String toString() {
+        return "segment %s (id %d, container %d)".formatted(name, id, computeContainerId());
+    }
+}

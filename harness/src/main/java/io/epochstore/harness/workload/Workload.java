@@ -1,0 +1,129 @@
+package io.epochstore.harness.workload;
+
+import static io.epochstore.harness.workload.FieldChecks.checkFraction;
+import static io.epochstore.harness.workload.FieldChecks.checkNonNegative;
+import static io.epochstore.harness.workload.FieldChecks.checkPositive;
+import static io.epochstore.harness.workload.FieldChecks.checkRange;
+
+import io.epochstore.emulator.control.LatencyProfile;
+import io.epochstore.protocol.ProtocolLimits;
+import java.util.List;
+
+/** A validated workload file. {@code docs/benchmark.md} defines the fields; an absent one is 0 or empty. */
+public record Workload(
+        String name,
+        long seed,
+        int nodes,
+        int containers,
+        int segments,
+        int writers,
+        int nodeCores,
+        double warmupSeconds,
+        double durationSeconds,
+        double rateMBps,
+        List<AppendSize> appendSizes,
+        double zipfExponent,
+        double hotSetShiftSeconds,
+        List<Burst> bursts,
+        double tailReadFraction,
+        int catchUpReaders,
+        double catchUpLagSeconds,
+        double catchUpLimitMBps,
+        double randomReadsPerSecond,
+        double historyReadFraction,
+        double retentionSeconds,
+        double retentionExemptFraction,
+        double longRetentionFraction,
+        double segmentChurnPerSecond,
+        double writerChurnPerSecond,
+        long historyChunksPerContainer,
+        double historySpanSeconds,
+        String storeProfile,
+        List<Fault> faults) {
+    public static final double BYTES_PER_MB = 1e6;
+    private static final int MAX_CONTAINERS = 65_536;
+    private static final int MAX_HANDLES = 10_000_000;
+
+    /** An append size and its relative frequency. */
+    public record AppendSize(int bytes, double weight) {
+        public AppendSize {
+            checkRange("bytes", bytes, 1, ProtocolLimits.MAX_APPEND_BYTES);
+            checkNonNegative("weight", weight);
+        }
+    }
+
+    /** An interval in which the append rate is multiplied. */
+    public record Burst(double atSeconds, double durationSeconds, double multiplier) {
+        public Burst {
+            checkNonNegative("atSeconds", atSeconds);
+            checkPositive("durationSeconds", durationSeconds);
+            checkNonNegative("multiplier", multiplier);
+        }
+    }
+
+    public Workload {
+        checkRange("nodes", nodes, 1, 1000);
+        checkRange("containers", containers, 1, MAX_CONTAINERS);
+        checkRange("segments", segments, 1, MAX_HANDLES);
+        checkRange("writers", writers, 1, MAX_HANDLES);
+        checkRange("nodeCores", nodeCores, 0, 1024);
+        checkNonNegative("warmupSeconds", warmupSeconds);
+        checkPositive("durationSeconds", durationSeconds);
+        checkNonNegative("rateMBps", rateMBps);
+        checkPositive(
+                "the total weight of appendSizes",
+                appendSizes.stream().mapToDouble(AppendSize::weight).sum());
+        checkRange("zipfExponent", zipfExponent, 0, 10);
+        checkNonNegative("hotSetShiftSeconds", hotSetShiftSeconds);
+        checkFraction("tailReadFraction", tailReadFraction);
+        checkRange("catchUpReaders", catchUpReaders, 0, 100_000);
+        checkNonNegative("catchUpLagSeconds", catchUpLagSeconds);
+        checkNonNegative("catchUpLimitMBps", catchUpLimitMBps);
+        checkNonNegative("randomReadsPerSecond", randomReadsPerSecond);
+        checkFraction("historyReadFraction", historyReadFraction);
+        checkNonNegative("retentionSeconds", retentionSeconds);
+        checkFraction("retentionExemptFraction", retentionExemptFraction);
+        checkFraction("longRetentionFraction", longRetentionFraction);
+        checkNonNegative("segmentChurnPerSecond", segmentChurnPerSecond);
+        checkNonNegative("writerChurnPerSecond", writerChurnPerSecond);
+        checkNonNegative("historyChunksPerContainer", (double) historyChunksPerContainer);
+        checkNonNegative("historySpanSeconds", historySpanSeconds);
+        storeProfile = normalizeProfile(storeProfile);
+        for (int index = 0; index < faults.size(); index++) {
+            checkRange("faults[" + index + "].atSeconds", faults.get(index).atSeconds(), 0, durationSeconds);
+        }
+        appendSizes = List.copyOf(appendSizes);
+        bursts = List.copyOf(bursts);
+        faults = List.copyOf(faults);
+    }
+
+    /** Returns the offered rate at {@code seconds} after the end of warmup; negative values lie in the warmup. */
+    public double computeBytesPerSecond(double seconds) {
+        double rate = rateMBps * BYTES_PER_MB;
+        for (Burst burst : bursts) {
+            if (seconds >= burst.atSeconds() && seconds < burst.atSeconds() + burst.durationSeconds()) {
+                rate *= burst.multiplier();
+            }
+        }
+        return rate;
+    }
+
+    public double computeMeanAppendBytes() {
+        return appendSizes.stream()
+                        .mapToDouble(size -> size.bytes() * size.weight())
+                        .sum()
+                / appendSizes.stream().mapToDouble(AppendSize::weight).sum();
+    }
+
+    public List<Fault> findFaults(FaultType type) {
+        return faults.stream().filter(fault -> fault.type() == type).toList();
+    }
+
+    private static String normalizeProfile(String text) {
+        try {
+            return (text.isEmpty() ? LatencyProfile.NONE : LatencyProfile.parse(text)).toString();
+        } catch (IllegalArgumentException e) {
+            throw new WorkloadException("storeProfile: " + e.getMessage(), e);
+        }
+    }
+}
