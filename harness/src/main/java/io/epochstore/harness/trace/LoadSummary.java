@@ -6,9 +6,15 @@ import io.epochstore.harness.workload.Shard;
  * What a load generator measured about itself.
  *
  * @param window the measured part of the schedule, which follows the warmup
+ * @param offeredBytes the size of the appends that were scheduled in the window and sent
  * @param sendLagP99Micros the 99th percentile of the delay between an append's scheduled and actual send times
  * @param cpuSeconds the generator process's CPU time in the window, verification included
  * @param expiredUnreadBytes bytes acknowledged near a takeover or fault that were removed before they were read back
  */
 public record LoadSummary(
-        Shard shard, Interval window, long sendLagP99Micros, double cpuSeconds, long expiredUnreadBytes) {}
+        Shard shard,
+        Interval window,
+        long offeredBytes,
+        long sendLagP99Micros,
+        double cpuSeconds,
+        long expiredUnreadBytes) {}

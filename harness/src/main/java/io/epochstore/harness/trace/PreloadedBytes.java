@@ -1,12 +1,14 @@
 package io.epochstore.harness.trace;
 
+import java.util.OptionalLong;
+
 /** The bytes that segments contained before the run. Implementations are thread-safe. */
 public interface PreloadedBytes {
     /** For runs whose segments start empty. */
     PreloadedBytes NONE = new PreloadedBytes() {
         @Override
-        public long getLength(String segmentName) {
-            return 0;
+        public OptionalLong findLength(String segmentName) {
+            return OptionalLong.empty();
         }
 
         @Override
@@ -20,7 +22,8 @@ public interface PreloadedBytes {
         }
     };
 
-    long getLength(String segmentName);
+    /** Returns the preloaded length, or empty if the segment did not exist before the run. */
+    OptionalLong findLength(String segmentName);
 
     byte[] readBytes(String segmentName, long offset, int length);
 

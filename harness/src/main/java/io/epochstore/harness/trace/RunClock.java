@@ -6,7 +6,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Microseconds since the Unix epoch: comparable between processes, and monotonic within one. */
 public final class RunClock {
+    @SuppressWarnings("TimeInStaticInitializer") // One fixed origin is what makes the clock monotonic.
     private static final long ORIGIN_MICROS = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+
     private static final long ORIGIN_NANOS = System.nanoTime();
 
     private RunClock() {}

@@ -70,6 +70,21 @@ public final class SegmentTrace {
         return findAppends(0, Long.MAX_VALUE);
     }
 
+    /** Estimates, by bisection, the lowest offset that must still be readable at {@code timeMicros}. */
+    public synchronized long findFirstUnexpiredOffset(long timeMicros) {
+        long low = Math.max(provenState.startOffset(), requestedStartOffset);
+        long high = segment.retentionMillis() == 0 ? low : log.getEndOffset();
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (findLatestWriteMicros(middle, middle + 1) + segment.retentionMillis() * 1000 > timeMicros) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
     /** Returns the total size of the reads that {@link #checkBytes} has accepted. */
     public synchronized long getVerifiedBytes() {
         return verifiedBytes;
@@ -118,6 +133,11 @@ public final class SegmentTrace {
         requestedStartOffset = Math.max(requestedStartOffset, offset);
     }
 
+    /** Records an acknowledged truncation, which later responses must include. */
+    public synchronized void recordTruncation(long offset) {
+        provenState = provenState.mergeWith(new SegmentState(offset, 0, false));
+    }
+
     /** Permits "not found" responses. Call it before the request is sent. */
     public synchronized void recordDeletionRequest() {
         deletionRequested = true;
@@ -142,7 +162,7 @@ public final class SegmentTrace {
     /** Checks that at {@code timeMicros} each byte below {@code startOffset} had expired or was truncated on request. */
     public synchronized void checkStartOffset(long startOffset, long timeMicros) {
         long checkedOffset = Math.max(provenState.startOffset(), requestedStartOffset);
-        provenState = provenState.mergeWith(new SegmentState(startOffset, 0, false));
+        recordTruncation(startOffset);
         if (startOffset <= checkedOffset) {
             return;
         }
@@ -155,6 +175,18 @@ public final class SegmentTrace {
                     startOffset,
                     ageMillis,
                     segment.retentionMillis());
+        }
+    }
+
+    /** Checks that a read of acknowledged bytes ended exactly where it was asked to. */
+    public void checkReadEnd(long requestedEndOffset, long endOffset) {
+        if (endOffset != requestedEndOffset) {
+            violations.add(
+                    ViolationKind.STALE_READ,
+                    "%s ended a read at offset %d; expected %d",
+                    segment,
+                    endOffset,
+                    requestedEndOffset);
         }
     }
 

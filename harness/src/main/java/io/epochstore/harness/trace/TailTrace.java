@@ -65,6 +65,12 @@ public final class TailTrace {
         progress.add(nextOffset).add(SKIPPED);
     }
 
+    /** Records that the subscription reported the end of a sealed segment, which fixes the segment's length. */
+    public synchronized void recordEndOfSegment() {
+        SegmentState sealedState = new SegmentState(0, nextOffset, true);
+        segmentTrace.checkState(sealedState, sealedState, RunClock.readMicros());
+    }
+
     /** Compares the buffered deliveries whose appends have been acknowledged. */
     public void checkDeliveries() {
         for (Delivery delivery = pollVerifiable(); delivery != null; delivery = pollVerifiable()) {

@@ -1,0 +1,115 @@
+package io.epochstore.harness.load;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.client.ClientConfig;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.harness.trace.Interval;
+import io.epochstore.harness.trace.RunClock;
+import io.epochstore.harness.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Sends a shard's appends on schedule. The shard is divided between senders, each a platform thread with a client of
+ * its own, so that no generator thread or client event loop limits the rate.
+ */
+final class AppendSenders implements AutoCloseable {
+    /** The size of the appends sent, and the 99th percentile of their delay behind the schedule. */
+    record Result(long sizeBytes, long sendLagP99Micros) {}
+
+    private static final double BYTES_PER_SECOND_PER_SENDER = 250e6;
+    private static final double APPENDS_PER_SECOND_PER_SENDER = 80_000;
+    private static final int MAX_SENDERS = 16;
+    /** Bounds a sender's wake-ups. The delay that it adds counts as latency. */
+    private static final long MIN_SLEEP_MICROS = 500;
+
+    private final LoadContext context;
+    private final List<EpochstoreClient> clients;
+
+    AppendSenders(LoadContext context, ClientConfig config) {
+        this.context = context;
+        int senderCount = countSenders(context);
+        // An open loop must not block while a container is unavailable, so the buffers may use half of the heap.
+        config.setAppendBufferBytes(Runtime.getRuntime().maxMemory() / 2 / senderCount);
+        clients = Stream.generate(() -> EpochstoreClient.connect(config))
+                .limit(senderCount)
+                .toList();
+    }
+
+    /** Returns the client of the sender whose part of the shard contains {@code segmentIndex}. */
+    EpochstoreClient getClient(int segmentIndex) {
+        return clients.get(segmentIndex / context.shard().count() % clients.size());
+    }
+
+    /**
+     * Sends the appends of {@code interval}, without waiting for their acknowledgements.
+     *
+     * @param startSeconds the position of the interval's start in the workload; negative for the warmup
+     */
+    @CanIgnoreReturnValue
+    Result sendAppends(SegmentSet segments, Interval interval, double startSeconds)
+            throws InterruptedException, ExecutionException {
+        LongAdder sentBytes = new LongAdder();
+        List<Callable<Histogram>> senders = new ArrayList<>();
+        for (int index = 0; index < clients.size(); index++) {
+            int senderIndex = index;
+            senders.add(() -> runSender(senderIndex, segments, interval, startSeconds, sentBytes));
+        }
+        Histogram lagMicros = new Histogram(2);
+        try (ExecutorService threads = Executors.newThreadPerTaskExecutor(
+                Thread.ofPlatform().name("append-sender-", 0).factory())) {
+            for (Future<Histogram> result : threads.invokeAll(senders)) {
+                lagMicros.add(result.get());
+            }
+        }
+        RunClock.sleepUntil(interval.endMicros());
+        return new Result(sentBytes.sum(), lagMicros.getValueAtPercentile(99));
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(EpochstoreClient::abort);
+    }
+
+    private Histogram runSender(
+            int senderIndex, SegmentSet segments, Interval interval, double startSeconds, LongAdder sentBytes)
+            throws InterruptedException {
+        Histogram lagMicros = new Histogram(2);
+        RandomGenerator random = context.createRandom("writer choice " + senderIndex);
+        AppendSchedule schedule = new AppendSchedule(
+                context.workload(), context.plan(), context.shard().split(senderIndex, clients.size()));
+        schedule.generateAppends(startSeconds, startSeconds + interval.toSeconds(), (seconds, segmentIndex, length) -> {
+            long scheduledMicros = interval.resolveTime(seconds - startSeconds);
+            long nowMicros = RunClock.readMicros();
+            while (nowMicros < scheduledMicros) {
+                RunClock.sleepUntil(Math.max(scheduledMicros, nowMicros + MIN_SLEEP_MICROS));
+                nowMicros = RunClock.readMicros();
+            }
+            lagMicros.recordValue(nowMicros - scheduledMicros);
+            sentBytes.add(length);
+            segments.getSegment(segmentIndex).submitAppend(length, scheduledMicros, random);
+        });
+        return lagMicros;
+    }
+
+    private static int countSenders(LoadContext context) {
+        Workload workload = context.workload();
+        double peakBytesPerSecond = context.divideRate(workload.bursts().stream()
+                .mapToDouble(burst -> workload.computeBytesPerSecond(burst.atSeconds()))
+                .reduce(workload.rateMBps() * Workload.BYTES_PER_MB, Math::max));
+        double senderBytesPerSecond = Math.min(
+                BYTES_PER_SECOND_PER_SENDER, APPENDS_PER_SECOND_PER_SENDER * workload.computeMeanAppendBytes());
+        int maxCount =
+                Math.min(MAX_SENDERS, workload.segments() / context.shard().count());
+        return Math.clamp((long) Math.ceil(peakBytesPerSecond / senderBytesPerSecond), 1, maxCount);
+    }
+}

@@ -1,0 +1,148 @@
+package io.epochstore.harness.load;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.epochstore.client.AppendResult;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.SegmentWriter;
+import io.epochstore.harness.trace.AcknowledgedAppend;
+import io.epochstore.harness.trace.Append;
+import io.epochstore.harness.trace.RunClock;
+import io.epochstore.harness.trace.SegmentTrace;
+import io.epochstore.harness.trace.ViolationKind;
+import io.epochstore.runtime.Futures;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One logical writer, which records its appends and their results in the segment's trace. Thread-safe.
+ *
+ * <p>Between {@link #disconnect} and the end of {@link #reconnect}, new appends are buffered behind the ones to resend.
+ */
+final class LoadWriter {
+    private final LoadContext context;
+    private final SegmentTrace trace;
+    private final Consumer<Throwable> failureHandler;
+    private final int number;
+    private final UUID writerId;
+
+    private final Deque<Append> inFlight = new ArrayDeque<>(1);
+    private final Deque<Append> buffered = new ArrayDeque<>(0);
+    /** Offsets, by sequence, from acknowledgements that arrived after a disconnection. A resend must repeat them. */
+    private final Map<Integer, Long> droppedOffsets = new HashMap<>();
+
+    private @Nullable SegmentWriter connection;
+    private boolean buffering;
+    private int lastSequence;
+
+    LoadWriter(
+            LoadContext context,
+            SegmentTrace trace,
+            Consumer<Throwable> failureHandler,
+            int number,
+            SegmentWriter connection) {
+        this.context = context;
+        this.trace = trace;
+        this.failureHandler = failureHandler;
+        this.number = number;
+        this.writerId = connection.getWriterId();
+        this.connection = connection;
+    }
+
+    synchronized void submitAppend(int length, long scheduledMicros) {
+        Append append = new Append(number, ++lastSequence, length, scheduledMicros);
+        trace.recordSend();
+        if (buffering || connection == null) {
+            buffered.add(append);
+        } else {
+            sendAppend(connection, append);
+        }
+    }
+
+    /** Discards the pending acknowledgements. Returns false, with no effect, if the writer is already buffering. */
+    synchronized boolean disconnect() {
+        if (buffering || connection == null) {
+            return false;
+        }
+        connection.abort();
+        connection = null;
+        buffering = true;
+        buffered.addAll(inFlight);
+        inFlight.clear();
+        return true;
+    }
+
+    /**
+     * Reopens the writer id, and blocks until the buffered appends are sent with their original sequences.
+     *
+     * @param resendTime maps an append's scheduled time to the time at which to send it
+     */
+    void reconnect(EpochstoreClient client, LongUnaryOperator resendTime)
+            throws InterruptedException, ExecutionException {
+        SegmentWriter resumed = client.resumeWriter(trace.getSegment().id(), writerId, getFirstUnsentSequence())
+                .get();
+        for (Append next = peekBuffered(resumed); next != null; next = peekBuffered(resumed)) {
+            RunClock.sleepUntil(resendTime.applyAsLong(next.scheduledMicros()));
+            synchronized (this) {
+                sendAppend(resumed, buffered.remove());
+            }
+        }
+    }
+
+    private synchronized int getFirstUnsentSequence() {
+        return lastSequence + 1 - buffered.size();
+    }
+
+    /** Returns the next append to resend. If there is none, buffering ends in the same critical section. */
+    private synchronized @Nullable Append peekBuffered(SegmentWriter resumed) {
+        connection = resumed;
+        buffering = !buffered.isEmpty();
+        return buffered.peek();
+    }
+
+    private void sendAppend(SegmentWriter sender, Append append) {
+        inFlight.add(append);
+        Futures.addCallback(
+                sender.append(UnsafeByteOperations.unsafeWrap(trace.getSegment().createPayload(append))),
+                Runnable::run,
+                result -> onAcknowledged(sender, append, result.offset()),
+                error -> onFailed(sender, append, error));
+    }
+
+    private synchronized void onAcknowledged(SegmentWriter sender, Append append, long reportedOffset) {
+        if (!sender.equals(connection)) {
+            droppedOffsets.putIfAbsent(append.sequence(), reportedOffset);
+            return;
+        }
+        inFlight.remove(append);
+        Long droppedOffset = droppedOffsets.remove(append.sequence());
+        long offset = droppedOffset == null ? reportedOffset : droppedOffset;
+        if (reportedOffset != offset && reportedOffset != AppendResult.UNKNOWN_OFFSET) {
+            context.violations()
+                    .add(
+                            ViolationKind.DUPLICATE,
+                            "%s acknowledged %s at offsets %d and %d",
+                            trace.getSegment(),
+                            append,
+                            offset,
+                            reportedOffset);
+        }
+        AcknowledgedAppend entry = new AcknowledgedAppend(append, offset, RunClock.readMicros());
+        trace.recordAcknowledgement(entry);
+        context.meter().recordAcknowledgement(entry);
+    }
+
+    private synchronized void onFailed(SegmentWriter sender, Append append, Throwable error) {
+        if (sender.equals(connection)) {
+            inFlight.remove(append);
+            failureHandler.accept(error);
+            trace.recordRejection();
+        }
+    }
+}
