@@ -124,6 +124,11 @@ public final class LocalCluster implements AutoCloseable {
         return Optional.ofNullable(emulator).map(ChildProcess::awaitReady);
     }
 
+    /** Returns the file from which the emulator loads a history plan, if the file exists. */
+    public Path getHistoryFile() {
+        return spec.directory().resolve("history.json");
+    }
+
     public Path getLogDirectory() {
         return spec.directory().resolve("logs");
     }
@@ -162,6 +167,7 @@ public final class LocalCluster implements AutoCloseable {
                                 "--data-directory",
                                 spec.directory().resolve("store").toString())
                         : List.of("--memory"));
+        arguments.addAll(List.of("--history", getHistoryFile().toString()));
         return launchTool(arguments);
     }
 

@@ -110,7 +110,6 @@ final class LoadWriter {
         inFlight.add(append);
         Futures.addCallback(
                 sender.append(UnsafeByteOperations.unsafeWrap(trace.getSegment().createPayload(append))),
-                Runnable::run,
                 result -> onAcknowledged(sender, append, result.offset()),
                 error -> onFailed(sender, append, error));
     }

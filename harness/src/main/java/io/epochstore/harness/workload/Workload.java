@@ -119,6 +119,26 @@ public record Workload(
         return faults.stream().filter(fault -> fault.type() == type).toList();
     }
 
+    /** Throws if this workload cannot run on a store that is not the emulator. */
+    public void checkEmulatorUnneeded() {
+        if (historyChunksPerContainer > 0) {
+            throw new WorkloadException("historyChunksPerContainer needs the emulator; set it to 0");
+        }
+        for (Fault fault : faults) {
+            if (fault.type().requiresEmulator()) {
+                throw new WorkloadException("the fault " + fault.type() + " needs the emulator");
+            }
+        }
+    }
+
+    /** Throws unless the cluster under test has the container count of this workload. */
+    public void checkContainerCount(int clusterContainerCount) {
+        if (containers != clusterContainerCount) {
+            throw new WorkloadException(
+                    "containers is %d, but the cluster has %d".formatted(containers, clusterContainerCount));
+        }
+    }
+
     private static String normalizeProfile(String text) {
         try {
             return (text.isEmpty() ? LatencyProfile.NONE : LatencyProfile.parse(text)).toString();

@@ -1,0 +1,79 @@
+package io.epochstore.cli.bench;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.epochstore.harness.benchmark.LocalBenchmark;
+import io.epochstore.harness.report.Report;
+import io.epochstore.harness.workload.Workload;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs a workload on a cluster that it starts on this machine. */
+@Command(
+        name = "bench",
+        description = {
+            "Runs a workload with its faults on a new local cluster, verifies every byte and prints a report.",
+            "Exits with 1 if a guarantee was violated. The subcommands run the same steps against an existing cluster."
+        },
+        subcommands = {
+            PreloadCommand.class,
+            LoadCommand.class,
+            ControlCommand.class,
+            CheckCommand.class,
+            MergeCommand.class
+        })
+public final class BenchCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command;
+
+    @Mixin
+    private WorkloadOptions workloadOptions;
+
+    @Mixin
+    private ReportOptions reportOptions;
+
+    @Option(
+            names = "--store",
+            paramLabel = "URI",
+            description = "Uses a temporary prefix in this store instead of the emulator.")
+    private @Nullable String storeUri;
+
+    @Option(
+            names = "--log-directory",
+            paramLabel = "DIRECTORY",
+            description =
+                    "Keeps the process logs in a new subdirectory of this one. By default only a failed run keeps them.")
+    private @Nullable Path logDirectory;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        Workload workload = workloadOptions.parseWorkload();
+        PrintWriter errors = command.commandLine().getErr();
+        Path directory = logDirectory == null
+                ? Files.createTempDirectory("epochstore-bench-")
+                : Files.createTempDirectory(Files.createDirectories(logDirectory), "run-");
+        boolean keepLogs = true;
+        try {
+            LocalBenchmark benchmark = new LocalBenchmark(workload, directory, new ProgressPrinter(errors));
+            Report report = storeUri == null ? benchmark.runOnEmulator() : benchmark.runOnStore(storeUri);
+            keepLogs = logDirectory != null || report.violationCount() > 0;
+            return reportOptions.publishReport(report);
+        } finally {
+            if (keepLogs && !MoreFiles.listFiles(directory).isEmpty()) {
+                errors.println("The logs are in " + directory);
+            } else {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        }
+    }
+}

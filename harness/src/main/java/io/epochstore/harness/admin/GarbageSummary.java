@@ -1,0 +1,10 @@
+package io.epochstore.harness.admin;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The collector's behaviour under load.
+ *
+ * @param collectedChunksPerSecond null if no backlog was observed
+ */
+public record GarbageSummary(@Nullable Double collectedChunksPerSecond, long peakBytes, long maxAgeMillis) {}

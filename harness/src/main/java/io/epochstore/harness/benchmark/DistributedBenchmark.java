@@ -1,0 +1,128 @@
+package io.epochstore.harness.benchmark;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.harness.benchmark.BenchmarkListener.Phase;
+import io.epochstore.harness.history.History;
+import io.epochstore.harness.load.LoadGenerator;
+import io.epochstore.harness.report.ClusterResult;
+import io.epochstore.harness.report.ShardResult;
+import io.epochstore.harness.store.BenchmarkStore;
+import io.epochstore.harness.store.Emulators;
+import io.epochstore.harness.store.HistoryBytes;
+import io.epochstore.harness.trace.Interval;
+import io.epochstore.harness.trace.RunClock;
+import io.epochstore.harness.trace.ShardTrace;
+import io.epochstore.harness.workload.Shard;
+import io.epochstore.harness.workload.Workload;
+import java.net.URI;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * The steps of a run against an existing cluster, each for a process of its own. The processes never communicate: they
+ * follow one wall-clock {@link Schedule}, and exchange their results as files.
+ */
+public final class DistributedBenchmark {
+    /**
+     * When the phases of a run start.
+     *
+     * @param startTime the start of the warmup
+     * @param gapSeconds the time between the warmup and the load, in which the warmup's data is settled
+     */
+    public record Schedule(Workload workload, Instant startTime, double gapSeconds) {
+        Interval computeWarmup() {
+            return Interval.ofSeconds(startTime.toEpochMilli() * 1000, workload.warmupSeconds());
+        }
+
+        Interval computeWindow() {
+            return Interval.ofSeconds(computeWarmup().extendBy(gapSeconds).endMicros(), workload.durationSeconds());
+        }
+    }
+
+    /** The time that the generators get to finish their last appends before settling starts. */
+    private static final double DRAIN_SECONDS = 5;
+
+    private final List<String> nodeAddresses;
+    private final BenchmarkListener listener;
+
+    public DistributedBenchmark(List<String> nodeAddresses, BenchmarkListener listener) {
+        this.nodeAddresses = nodeAddresses;
+        this.listener = listener;
+    }
+
+    /** Generates one shard of the load. */
+    public ShardTrace generateLoad(Schedule schedule, Shard shard, Optional<History> history)
+            throws InterruptedException, ExecutionException {
+        checkHistory(schedule.workload(), history);
+        try (LoadGenerator generator =
+                        new LoadGenerator(schedule.workload(), shard, nodeAddresses, HistoryBytes.of(history));
+                var _ = new ProgressReporter(generator, schedule.computeWindow(), listener)) {
+            checkNotStarted(schedule.computeWarmup(), "choose a later start time");
+            listener.onPhase(Phase.PREPARE);
+            generator.prepare();
+            checkNotStarted(schedule.computeWarmup(), "leave more time to open segments and writers");
+            listener.onPhase(Phase.WARMUP);
+            generator.runWarmup(schedule.computeWarmup().startMicros());
+            listener.onPhase(Phase.LOAD);
+            return generator.runMeasurement(schedule.computeWindow());
+        }
+    }
+
+    /** Injects moves and store faults, observes the cluster and settles it, while the generators run. */
+    public ClusterResult controlCluster(Schedule schedule, List<URI> emulatorEndpoints)
+            throws InterruptedException, ExecutionException {
+        if (emulatorEndpoints.isEmpty()) {
+            schedule.workload().checkEmulatorUnneeded();
+        }
+        checkNotStarted(schedule.computeWarmup(), "choose a later start time");
+        try (Emulators emulators = new Emulators(emulatorEndpoints);
+                ClusterRun run =
+                        new ClusterRun(schedule.workload(), nodeAddresses, emulators, Optional.empty(), listener)) {
+            if (schedule.workload().historyChunksPerContainer() > 0) {
+                emulators.loadVirtualObjects();
+            }
+            listener.onPhase(Phase.WARMUP);
+            awaitDrain(schedule.computeWarmup());
+            run.settleWarmup();
+            checkNotStarted(schedule.computeWindow(), "leave a longer gap to settle the warmup");
+            listener.onPhase(Phase.LOAD);
+            return run.runMeasurement(schedule.computeWindow(), () -> awaitDrain(schedule.computeWindow()));
+        }
+    }
+
+    /** Verifies one shard's trace against the settled cluster and its store. */
+    public ShardResult checkShard(ShardTrace trace, ClusterResult cluster, String storeUri, Optional<History> history)
+            throws InterruptedException, ExecutionException {
+        checkHistory(cluster.workload(), history);
+        checkArgument(
+                trace.summary().window().equals(cluster.window()),
+                "the trace and the cluster result belong to different runs");
+        try (BenchmarkStore store = new BenchmarkStore(storeUri)) {
+            ShardCheck check = new ShardCheck(trace, cluster, store, listener);
+            check.readBack(nodeAddresses, history);
+            return check.computeResult();
+        }
+    }
+
+    private static void awaitDrain(Interval load) throws InterruptedException {
+        RunClock.sleepUntil(load.extendBy(DRAIN_SECONDS).endMicros());
+    }
+
+    private static void checkHistory(Workload workload, Optional<History> history) {
+        long plannedChunks =
+                history.map(each -> each.getPlan().chunksPerContainer()).orElse(0L);
+        checkArgument(
+                plannedChunks == workload.historyChunksPerContainer(),
+                "historyChunksPerContainer is %s, but the history file describes %s; pass the file that 'bench preload' wrote",
+                workload.historyChunksPerContainer(),
+                plannedChunks);
+    }
+
+    private static void checkNotStarted(Interval phase, String advice) {
+        long lateMillis = (RunClock.readMicros() - phase.startMicros()) / 1000;
+        checkArgument(lateMillis <= 0, "this process is %s ms behind the schedule; %s", lateMillis, advice);
+    }
+}

@@ -1,0 +1,156 @@
+package io.epochstore.harness.benchmark;
+
+import static java.util.stream.Collectors.joining;
+
+import io.epochstore.emulator.control.LatencyProfile;
+import io.epochstore.harness.benchmark.BenchmarkListener.Phase;
+import io.epochstore.harness.cluster.ClusterSpec;
+import io.epochstore.harness.cluster.LocalCluster;
+import io.epochstore.harness.cluster.StoreSpec;
+import io.epochstore.harness.history.History;
+import io.epochstore.harness.load.LoadGenerator;
+import io.epochstore.harness.report.ClusterResult;
+import io.epochstore.harness.report.JsonFiles;
+import io.epochstore.harness.report.Report;
+import io.epochstore.harness.report.ReportMerger;
+import io.epochstore.harness.store.BenchmarkStore;
+import io.epochstore.harness.store.Emulators;
+import io.epochstore.harness.store.HistoryBytes;
+import io.epochstore.harness.trace.Interval;
+import io.epochstore.harness.trace.RunClock;
+import io.epochstore.harness.trace.ShardTrace;
+import io.epochstore.harness.trace.ViolationKind;
+import io.epochstore.harness.workload.FaultType;
+import io.epochstore.harness.workload.Shard;
+import io.epochstore.harness.workload.Workload;
+import io.epochstore.objectstore.s3.StoreUri;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a workload from start to finish on a cluster of processes on this machine. */
+public final class LocalBenchmark {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalBenchmark.class);
+    /** Lets the threads of a phase start before its first scheduled request. */
+    private static final long START_DELAY_MICROS = 200_000;
+
+    private final Workload workload;
+    private final Path directory;
+    private final BenchmarkListener listener;
+
+    /** Creates a benchmark whose processes keep their logs and ZooKeeper's data in {@code directory}. */
+    public LocalBenchmark(Workload workload, Path directory, BenchmarkListener listener) {
+        this.workload = workload;
+        this.directory = directory;
+        this.listener = listener;
+    }
+
+    /** Runs on an emulator that holds its objects in memory. Sets this JVM's AWS credentials to the emulator's. */
+    public Report runOnEmulator() throws IOException, InterruptedException, ExecutionException {
+        System.setProperty("aws.accessKeyId", LocalCluster.EMULATOR_CREDENTIAL);
+        System.setProperty("aws.secretAccessKey", LocalCluster.EMULATOR_CREDENTIAL);
+        return runOnCluster(new StoreSpec.Emulated(LatencyProfile.NONE.toString(), false));
+    }
+
+    /** Runs under a new, unique prefix in the buckets of {@code storeUri}, and deletes that prefix if the run passes. */
+    public Report runOnStore(String storeUri) throws IOException, InterruptedException, ExecutionException {
+        workload.checkEmulatorUnneeded();
+        String runPrefix = "bench-" + UUID.randomUUID() + "/";
+        String runUri = StoreUri.parseList(storeUri).stream()
+                .map(uri ->
+                        new StoreUri(uri.bucket(), uri.prefix() + runPrefix, uri.endpoint(), uri.region()).toString())
+                .collect(joining(","));
+        boolean deleted = false;
+        try (BenchmarkStore store = new BenchmarkStore(runUri)) {
+            Report report = runOnCluster(new StoreSpec.External(runUri));
+            deleted = report.violationCount() == 0 && store.deleteAllObjects() == 0;
+            return report;
+        } finally {
+            if (!deleted) {
+                LOG.warn("Any objects of this run remain in {}", runUri);
+            }
+        }
+    }
+
+    private Report runOnCluster(StoreSpec storeSpec) throws IOException, InterruptedException, ExecutionException {
+        listener.onPhase(Phase.START_CLUSTER);
+        boolean partitionable =
+                !workload.findFaults(FaultType.ISOLATE_FROM_PEERS).isEmpty();
+        ClusterSpec spec = new ClusterSpec(
+                directory, storeSpec, workload.nodes(), workload.containers(), 0, workload.nodeCores(), partitionable);
+        try (LocalCluster cluster = LocalCluster.startWithoutNodes(spec);
+                Emulators emulators = new Emulators(
+                        cluster.getEmulatorAddress().map(address -> URI.create("http://" + address)).stream()
+                                .toList());
+                BenchmarkStore store = new BenchmarkStore(cluster.getStoreUri())) {
+            Optional<History> history = preloadHistory(cluster, store, emulators);
+            cluster.startNodes();
+            Measurement measurement = runLoad(cluster, emulators, history);
+            JsonFiles.writeValue(directory.resolve("cluster-result.json"), measurement.cluster());
+            return verifyRun(measurement, cluster, store, history);
+        }
+    }
+
+    private Optional<History> preloadHistory(LocalCluster cluster, BenchmarkStore store, Emulators emulators)
+            throws IOException {
+        if (workload.historyChunksPerContainer() == 0) {
+            return Optional.empty();
+        }
+        listener.onPhase(Phase.PRELOAD);
+        History history = store.preloadHistory(workload);
+        history.getPlan().save(cluster.getHistoryFile());
+        emulators.loadVirtualObjects();
+        // A later emulator in the same directory must not load this plan.
+        Files.delete(cluster.getHistoryFile());
+        return Optional.of(history);
+    }
+
+    private Measurement runLoad(LocalCluster cluster, Emulators emulators, Optional<History> history)
+            throws InterruptedException, ExecutionException {
+        List<String> addresses = cluster.getNodeAddresses();
+        try (ClusterRun clusterRun = new ClusterRun(workload, addresses, emulators, Optional.of(cluster), listener);
+                LoadGenerator generator = new LoadGenerator(workload, Shard.ALL, addresses, HistoryBytes.of(history))) {
+            listener.onPhase(Phase.PREPARE);
+            generator.prepare();
+            listener.onPhase(Phase.WARMUP);
+            generator.runWarmup(RunClock.readMicros() + START_DELAY_MICROS);
+            clusterRun.settleWarmup();
+
+            listener.onPhase(Phase.LOAD);
+            Interval window =
+                    Interval.ofSeconds(RunClock.readMicros() + START_DELAY_MICROS, workload.durationSeconds());
+            FutureTask<ShardTrace> load = new FutureTask<>(() -> generator.runMeasurement(window));
+            Thread.startVirtualThread(load);
+            try (var _ = new ProgressReporter(generator, window, listener)) {
+                return new Measurement(clusterRun.runMeasurement(window, load::get), load.get());
+            } finally {
+                load.cancel(true);
+            }
+        }
+    }
+
+    /** Discards all state outside the store, so that the read-back proves durability. */
+    private Report verifyRun(
+            Measurement measurement, LocalCluster cluster, BenchmarkStore store, Optional<History> history)
+            throws InterruptedException, ExecutionException {
+        cluster.killNodes();
+        ShardCheck check = new ShardCheck(measurement.trace(), measurement.cluster(), store, listener);
+        cluster.getZooKeeper().restartEmpty();
+        cluster.startNodes();
+        check.readBack(cluster.getNodeAddresses(), history);
+        for (String exit : cluster.describeUnexpectedExits()) {
+            measurement.trace().violations().add(ViolationKind.UNEXPECTED_EXIT, "%s", exit);
+        }
+        return ReportMerger.mergeResults(measurement.cluster(), List.of(check.computeResult()));
+    }
+
+    private record Measurement(ClusterResult cluster, ShardTrace trace) {}
+}

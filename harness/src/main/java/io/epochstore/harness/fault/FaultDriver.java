@@ -1,0 +1,161 @@
+package io.epochstore.harness.fault;
+
+import io.epochstore.emulator.control.FaultAction;
+import io.epochstore.emulator.control.FaultRule;
+import io.epochstore.harness.admin.Takeover;
+import io.epochstore.harness.cluster.LocalCluster;
+import io.epochstore.harness.task.TaskGroup;
+import io.epochstore.harness.task.Tasks;
+import io.epochstore.harness.trace.Interval;
+import io.epochstore.harness.trace.RunClock;
+import io.epochstore.harness.trace.Violations;
+import io.epochstore.harness.workload.Fault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Runs the fault schedule of one workload. Each fault is a task of its own, so faults can overlap. */
+public final class FaultDriver implements AutoCloseable {
+    private static final List<Integer> ERROR_STATUSES = List.of(500, 503, 409);
+    /** A move can fail because a concurrent fault hits its target. */
+    private static final int MAX_MOVE_ATTEMPTS = 3;
+    /** An unplanned takeover this soon after an externally injected node failure is attributed to it. */
+    private static final double ATTRIBUTION_SECONDS = 15;
+
+    private final FaultContext context;
+    private final TargetSelector targets;
+    private final FaultLog log;
+    private final TaskGroup tasks;
+    private final Tasks.Action<Fault> processFaults;
+
+    /**
+     * Starts the schedule.
+     *
+     * @param cluster empty if the processes run on other machines, where the operator injects their faults on time
+     * @param listener receives a description of each fault when it starts and when it ends
+     */
+    public FaultDriver(
+            FaultContext context, Optional<LocalCluster> cluster, Consumer<String> listener, Violations violations) {
+        this.context = context;
+        targets = new TargetSelector(context);
+        log = new FaultLog(listener);
+        tasks = new TaskGroup(violations::addFailure);
+        processFaults = cluster.isPresent()
+                ? new ProcessFaults(context, cluster.get(), targets, log, tasks)::injectFault
+                : this::observeExternalFault;
+        context.workload()
+                .faults()
+                .forEach(fault -> tasks.startTask(fault.type().toString(), () -> runFault(fault)));
+    }
+
+    /** Blocks until every fault is undone, and returns the faults that were injected. */
+    public List<FaultEvent> awaitCompletion() throws InterruptedException {
+        tasks.awaitCompletion();
+        return log.getEvents();
+    }
+
+    @Override
+    public void close() {
+        tasks.close();
+    }
+
+    private void runFault(Fault fault) throws InterruptedException, ExecutionException {
+        if (!context.awaitStep(fault, 0)) {
+            return;
+        }
+        switch (fault.type()) {
+            case MOVE -> {
+                for (int index = 0; index < fault.countTargets() && context.awaitStep(fault, index); index++) {
+                    tasks.startTask("move", () -> moveContainer(fault));
+                }
+            }
+            case STORE_ERRORS -> injectStoreFault(fault, createErrorRules(fault.fraction()));
+            case STORE_SLOWDOWN ->
+                injectStoreFault(
+                        fault,
+                        List.of(FaultRule.of(new FaultAction.SlowDown(fault.multiplier()))
+                                .withFraction(fault.fraction() == 0 ? 1 : fault.fraction())));
+            case STORE_LOST_RESPONSES ->
+                injectStoreFault(
+                        fault,
+                        List.of(FaultRule.of(new FaultAction.LoseResponse()).withFraction(fault.fraction())));
+            case WRITER_RECONNECT -> recordReconnection(fault);
+            // The load generator truncates. Collection must not disturb appends, so no container is excused.
+            case MASS_TRUNCATE ->
+                log.startFault(fault.type(), "segments", List.of()).close();
+            default -> processFaults.run(fault);
+        }
+    }
+
+    private void moveContainer(Fault fault) throws InterruptedException, ExecutionException {
+        for (int attempt = 1; ; attempt++) {
+            TargetSelector.Move move = targets.reserveMove(fault).orElse(null);
+            if (move == null) {
+                return;
+            }
+            String description = "container " + move.containerId() + " to " + move.targetNodeId();
+            try (var _ = log.startFault(fault.type(), description, List.of(move.containerId()))) {
+                context.admin()
+                        .moveContainer(move.containerId(), move.targetNodeId())
+                        .get();
+                context.monitor().pollNode(move.targetNodeId());
+                return;
+            } catch (ExecutionException e) {
+                if (attempt == MAX_MOVE_ATTEMPTS) {
+                    throw e;
+                }
+            } finally {
+                targets.releaseMove(move);
+            }
+        }
+    }
+
+    private void injectStoreFault(Fault fault, List<FaultRule> rules) throws InterruptedException {
+        try (var _ = log.startFault(fault.type(), "all nodes", listAllContainers());
+                var _ = context.emulators().installRules(rules)) {
+            context.sleepForDuration(fault);
+        }
+    }
+
+    /** A rule sees only the requests that earlier rules passed, so its fraction is conditional on that. */
+    private static List<FaultRule> createErrorRules(double fraction) {
+        double share = fraction / ERROR_STATUSES.size();
+        List<FaultRule> rules = new ArrayList<>();
+        for (int status : ERROR_STATUSES) {
+            rules.add(FaultRule.of(new FaultAction.Fail(status))
+                    .withFraction(Math.min(1, share / (1 - share * rules.size()))));
+        }
+        return rules;
+    }
+
+    /** The load generator injects this fault. It lasts until the writers' backlog has drained. */
+    private void recordReconnection(Fault fault) throws InterruptedException {
+        double drainFactor = fault.multiplier() == 0 ? 0 : 1 / Math.max(fault.multiplier() - 1, Double.MIN_NORMAL);
+        double endSeconds = fault.atSeconds() + fault.durationSeconds() * (1 + drainFactor);
+        try (var _ = log.startFault(fault.type(), "writers", listAllContainers())) {
+            RunClock.sleepUntil(context.window()
+                    .resolveTime(Math.min(endSeconds, context.window().toSeconds())));
+        }
+    }
+
+    private void observeExternalFault(Fault fault) throws InterruptedException {
+        long startMicros = context.window().resolveTime(fault.atSeconds());
+        Interval attributed =
+                Interval.ofSeconds(startMicros, fault.type().getCategory().isNodeFailure() ? ATTRIBUTION_SECONDS : 0);
+        RunClock.sleepUntil(attributed.endMicros());
+        List<Integer> containerIds = context.monitor().getTakeovers().stream()
+                .filter(takeover -> !takeover.planned() && attributed.contains(takeover.servingMicros()))
+                .map(Takeover::containerId)
+                .distinct()
+                .toList();
+        log.addEvent(
+                new FaultEvent(fault.type(), Interval.ofSeconds(startMicros, fault.durationSeconds()), containerIds));
+    }
+
+    private List<Integer> listAllContainers() {
+        return IntStream.range(0, context.workload().containers()).boxed().toList();
+    }
+}

@@ -1,0 +1,38 @@
+package io.epochstore.harness.report;
+
+import io.epochstore.harness.admin.GarbageSummary;
+import io.epochstore.harness.admin.Takeover;
+import io.epochstore.harness.fault.FaultEvent;
+import io.epochstore.harness.store.StoreTraffic;
+import io.epochstore.harness.trace.Interval;
+import io.epochstore.harness.trace.Violations;
+import io.epochstore.harness.workload.Workload;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What was observed of the cluster as a whole, as opposed to by its clients.
+ *
+ * @param window the measured load
+ * @param settledMicros the end of settling, by which retention had stopped
+ * @param takeovers those that completed from the start of the window on, in order
+ * @param finalEpochs the epoch of each container after settling
+ * @param cost what was consumed from the start of the window to the end of settling
+ */
+public record ClusterResult(
+        Workload workload,
+        Interval window,
+        long settledMicros,
+        List<FaultEvent> faults,
+        List<Takeover> takeovers,
+        List<Long> finalEpochs,
+        GarbageSummary garbage,
+        Cost cost,
+        Violations.Summary violations) {
+    /** Each figure is null if its processes are not under the harness's control. */
+    public record Cost(
+            @Nullable Double nodeCpuSeconds,
+            @Nullable Long peakNodeRssBytes,
+            @Nullable Double emulatorCpuSeconds,
+            @Nullable StoreTraffic traffic) {}
+}

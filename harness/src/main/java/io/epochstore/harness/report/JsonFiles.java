@@ -1,0 +1,36 @@
+package io.epochstore.harness.report;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Stores reports, and the results that separate benchmark processes exchange. */
+public final class JsonFiles {
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .enable(SerializationFeature.INDENT_OUTPUT)
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .build();
+
+    private JsonFiles() {}
+
+    public static String formatValue(Object value) throws IOException {
+        return JSON.writeValueAsString(value);
+    }
+
+    public static void writeValue(Path file, Object value) throws IOException {
+        Files.writeString(file, formatValue(value) + "\n");
+    }
+
+    public static <T> T readValue(Path file, Class<T> type) throws IOException {
+        try {
+            return JSON.readValue(file.toFile(), type);
+        } catch (JsonProcessingException e) {
+            throw new IOException(
+                    "%s is not a %s: %s".formatted(file, type.getSimpleName(), e.getOriginalMessage()), e);
+        }
+    }
+}

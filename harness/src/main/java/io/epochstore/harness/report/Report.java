@@ -1,0 +1,27 @@
+package io.epochstore.harness.report;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a benchmark run.
+ *
+ * @param fields the flat JSON object that {@code docs/benchmark.md} defines; an unmeasured figure is null
+ * @param violationExamples the first few violations of each kind
+ * @param invalidReasons why the performance figures do not count; empty if they do
+ */
+public record Report(
+        @JsonValue Map<String, @Nullable Object> fields,
+        long violationCount,
+        List<String> violationExamples,
+        List<String> invalidReasons) {
+    /** Returns the numeric field {@code name}, or empty if it was not measured. */
+    public OptionalDouble findNumber(String name) {
+        return fields.get(name) instanceof Number number
+                ? OptionalDouble.of(number.doubleValue())
+                : OptionalDouble.empty();
+    }
+}

@@ -1,0 +1,247 @@
+package io.epochstore.harness.report;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstore.harness.workload.Workload.BYTES_PER_MB;
+
+import io.epochstore.harness.admin.Takeover;
+import io.epochstore.harness.store.StoreTraffic;
+import io.epochstore.harness.trace.RunClock;
+import io.epochstore.harness.trace.ViolationKind;
+import io.epochstore.harness.trace.Violations;
+import io.epochstore.harness.workload.Fault;
+import io.epochstore.harness.workload.FaultType.Category;
+import io.epochstore.harness.workload.Shard;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the cluster's result and the result of every shard into a report. */
+public final class ReportMerger {
+    /** A generator that sends 1% of its appends later than this distorts the 99th percentile latency. */
+    private static final long MAX_SEND_LAG_MICROS = 50_000;
+
+    private static final double BYTES_PER_GB = 1e9;
+
+    private final ClusterResult cluster;
+    private final List<ShardResult> shards;
+    private final List<Disruption> disruptions;
+    private final long acknowledgedBytes;
+    private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+
+    private ReportMerger(ClusterResult cluster, List<ShardResult> shards) {
+        this.cluster = cluster;
+        this.shards = shards;
+        disruptions = Disruption.findDisruptions(cluster.faults(), cluster.takeovers());
+        acknowledgedBytes = sumShards(shard -> shard.statistics().acknowledgedBytes());
+    }
+
+    /** Returns the report. {@code shards} must contain each shard of the run exactly once. */
+    public static Report mergeResults(ClusterResult cluster, List<ShardResult> shards) {
+        List<Shard> given = shards.stream()
+                .map(shard -> shard.load().shard())
+                .sorted(Comparator.comparingInt(Shard::index))
+                .toList();
+        List<Shard> expected = IntStream.range(0, given.size())
+                .mapToObj(index -> new Shard(index, given.size()))
+                .toList();
+        checkArgument(!given.isEmpty() && given.equals(expected), "expected each shard once, but got %s", given);
+        for (ShardResult shard : shards) {
+            checkArgument(
+                    shard.load().window().equals(cluster.window()),
+                    "%s belongs to another run",
+                    shard.load().shard());
+        }
+        return new ReportMerger(cluster, shards).createReport();
+    }
+
+    private Report createReport() {
+        Violations merged = new Violations();
+        merged.addAll(cluster.violations());
+        shards.forEach(shard -> merged.addAll(shard.violations()));
+        Violations.Summary violations = merged.toSummary();
+        List<String> invalidReasons = findInvalidReasons();
+
+        fields.put("name", cluster.workload().name());
+        fields.put("seed", cluster.workload().seed());
+        fields.put("valid", invalidReasons.isEmpty());
+        fields.put("invalidReason", invalidReasons.isEmpty() ? null : String.join("; ", invalidReasons));
+        fields.put("violations", violations.countAll());
+        fields.put(
+                "violationExamples", violations.examples().isEmpty() ? null : String.join("\n", violations.examples()));
+        fields.put("leakedObjects", violations.counts().getOrDefault(ViolationKind.LEAKED_OBJECT, 0L));
+        fields.put("missingObjects", violations.counts().getOrDefault(ViolationKind.MISSING_OBJECT, 0L));
+        addVerification();
+        addThroughput();
+        addLatencies();
+        addTakeovers();
+        addStoreFigures();
+        return new Report(
+                Collections.unmodifiableMap(fields), violations.countAll(), violations.examples(), invalidReasons);
+    }
+
+    private List<String> findInvalidReasons() {
+        List<String> reasons = new ArrayList<>();
+        if (findSendLagMicros() > MAX_SEND_LAG_MICROS) {
+            reasons.add("the generator sent 1% of its appends at least " + findSendLagMicros() / 1000 + " ms late");
+        }
+        StoreTraffic traffic = cluster.cost().traffic();
+        if (traffic != null && traffic.saturated()) {
+            reasons.add("the emulator could not follow its latency profile, or ran out of space");
+        }
+        cluster.workload().faults().stream()
+                .map(Fault::type)
+                .distinct()
+                .filter(type -> cluster.faults().stream().noneMatch(event -> event.type() == type))
+                .forEach(type -> reasons.add("no " + type + " fault found a target before the load ended"));
+        return reasons;
+    }
+
+    private void addVerification() {
+        fields.put("verifiedBytes", sumShards(ShardResult::verifiedBytes));
+        fields.put("readBackBytes", sumShards(ShardResult::readBackBytes));
+        fields.put("storedBytes", sumShards(ShardResult::storedBytes));
+        fields.put("expiredUnreadBytes", sumShards(shard -> shard.load().expiredUnreadBytes()));
+        fields.put("injectedFaults", cluster.faults().size());
+    }
+
+    private void addThroughput() {
+        double seconds = cluster.window().toSeconds();
+        long appendCount = sumShards(shard -> shard.statistics().acknowledgedAppends());
+        ClusterResult.Cost cost = cluster.cost();
+        Long peakRssBytes = cost.peakNodeRssBytes();
+        fields.put("ackedBytes", acknowledgedBytes);
+        fields.put("ackedAppends", appendCount);
+        putRatio("offeredMBps", sumShards(shard -> shard.load().offeredBytes()) / BYTES_PER_MB, seconds);
+        putRatio("ackedMBps", sumShards(shard -> shard.statistics().timelyBytes()) / BYTES_PER_MB, seconds);
+        putRatio("mbPerCpuSecond", acknowledgedBytes / BYTES_PER_MB, cost.nodeCpuSeconds());
+        putRatio("appendsPerCpuSecond", (double) appendCount, cost.nodeCpuSeconds());
+        putNumber("peakNodeRssMB", peakRssBytes == null ? null : peakRssBytes / BYTES_PER_MB);
+        putNumber("nodeCpuSeconds", cost.nodeCpuSeconds());
+        putNumber(
+                "settleSeconds",
+                RunClock.toSeconds(cluster.settledMicros() - cluster.window().endMicros()));
+        putNumber("emulatorCpuSeconds", cost.emulatorCpuSeconds());
+        putNumber(
+                "generatorCpuSeconds",
+                shards.stream().mapToDouble(shard -> shard.load().cpuSeconds()).sum());
+        putNumber("sendLagP99Ms", findSendLagMicros() / 1000.0);
+    }
+
+    private void addLatencies() {
+        Histogram acknowledgements = mergeHistograms(Metric.ACK);
+        putPercentile("ackP50Ms", acknowledgements, 50);
+        putPercentile("ackP99Ms", acknowledgements, 99);
+        putPercentile("ackP999Ms", acknowledgements, 99.9);
+        putPercentile("ackMaxMs", acknowledgements, 100);
+        putPercentile("steadyAckP99Ms", mergeHistograms(Metric.STEADY_ACK), 99);
+        putPercentile("tailDeliveryP99Ms", mergeHistograms(Metric.TAIL_DELIVERY), 99);
+        putPercentile("randomReadP99Ms", mergeHistograms(Metric.RANDOM_READ), 99);
+        putRatio(
+                "catchUpMBpsPerReader",
+                sumShards(shard -> shard.statistics().catchUpBytes()) / BYTES_PER_MB,
+                RunClock.toSeconds(sumShards(shard -> shard.statistics().catchUpMicros())));
+    }
+
+    private void addTakeovers() {
+        List<Takeover> takeovers = cluster.takeovers();
+        fields.put("takeovers", takeovers.size());
+        fields.put(
+                "unexplainedTakeovers",
+                Disruption.findUnexplained(takeovers, disruptions).size());
+        putPercentile("plannedStallP99Ms", collectStalls(Category.PLANNED), 99);
+        putPercentile("crashStallMaxMs", collectStalls(Category.CRASH), 100);
+        putPercentile("silentStallMaxMs", collectStalls(Category.SILENT), 100);
+        putPercentile(
+                "takeoverP99Ms",
+                collectValues(takeovers.stream().mapToLong(each -> each.servingMicros() - each.assignedMicros())),
+                99);
+        fields.put(
+                "takeoverMaxRequests",
+                takeovers.stream()
+                        .map(Takeover::requestCount)
+                        .max(Long::compare)
+                        .orElse(null));
+        fields.put(
+                "takeoverListRequests",
+                takeovers.stream()
+                        .map(Takeover::listRequestCount)
+                        .reduce(Long::sum)
+                        .orElse(null));
+    }
+
+    private void addStoreFigures() {
+        double gigabytes = acknowledgedBytes / BYTES_PER_GB;
+        putTraffic("putsPerGB", StoreTraffic::putCount, gigabytes);
+        putTraffic("getsPerGB", StoreTraffic::getCount, gigabytes);
+        putTraffic("deletesPerGB", StoreTraffic::deleteCount, gigabytes);
+        putTraffic("writeAmplification", StoreTraffic::writtenBytes, (double) acknowledgedBytes);
+        putTraffic("readAmplification", StoreTraffic::readBytes, (double) acknowledgedBytes);
+        putTraffic(
+                "requestDollarsPerTB",
+                RequestPrices.forProfile(cluster.workload().storeProfile())::computeDollars,
+                gigabytes / 1000);
+        putNumber("collectedChunksPerSecond", cluster.garbage().collectedChunksPerSecond());
+        fields.put("peakGarbageBytes", cluster.garbage().peakBytes());
+        putNumber("maxGarbageAgeSeconds", cluster.garbage().maxAgeMillis() / 1000.0);
+    }
+
+    private Histogram collectStalls(Category category) {
+        return collectValues(IntStream.range(0, disruptions.size())
+                .filter(index -> disruptions.get(index).category() == category)
+                .mapToLong(index -> findShardMaximum(
+                        shard -> shard.statistics().stallMicros().get(index)))
+                .filter(stallMicros -> stallMicros > 0));
+    }
+
+    private static Histogram collectValues(LongStream values) {
+        return values.collect(Histograms::createHistogram, Histogram::recordValue, Histogram::add);
+    }
+
+    private Histogram mergeHistograms(Metric metric) {
+        return shards.stream()
+                .flatMap(shard ->
+                        Stream.ofNullable(shard.statistics().histograms().get(metric)))
+                .map(Histograms::decodeHistogram)
+                .collect(Histograms::createHistogram, Histogram::add, Histogram::add);
+    }
+
+    private long findSendLagMicros() {
+        return findShardMaximum(shard -> shard.load().sendLagP99Micros());
+    }
+
+    private long findShardMaximum(ToLongFunction<ShardResult> figure) {
+        return shards.stream().mapToLong(figure).max().orElseThrow();
+    }
+
+    private long sumShards(ToLongFunction<ShardResult> figure) {
+        return shards.stream().mapToLong(figure).sum();
+    }
+
+    private void putTraffic(String name, ToDoubleFunction<StoreTraffic> figure, double divisor) {
+        StoreTraffic traffic = cluster.cost().traffic();
+        putNumber(name, traffic == null ? null : figure.applyAsDouble(traffic) / divisor);
+    }
+
+    private void putPercentile(String name, Histogram micros, double percentile) {
+        putNumber(name, micros.getTotalCount() == 0 ? null : micros.getValueAtPercentile(percentile) / 1000.0);
+    }
+
+    private void putRatio(String name, double dividend, @Nullable Double divisor) {
+        putNumber(name, divisor == null ? null : dividend / divisor);
+    }
+
+    /** Rounds to three decimals. A division by zero means that nothing was measured. */
+    private void putNumber(String name, @Nullable Double value) {
+        fields.put(name, value == null || !Double.isFinite(value) ? null : Math.round(value * 1000) / 1000.0);
+    }
+}

@@ -1,0 +1,103 @@
+package io.epochstore.harness.store;
+
+import com.google.common.collect.Lists;
+import io.epochstore.core.fsck.Fsck;
+import io.epochstore.core.fsck.FsckOptions;
+import io.epochstore.core.fsck.FsckReport;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.Format;
+import io.epochstore.harness.history.History;
+import io.epochstore.harness.history.HistoryPlan;
+import io.epochstore.harness.history.HistoryPreloader;
+import io.epochstore.harness.workload.SegmentPlan;
+import io.epochstore.harness.workload.Workload;
+import io.epochstore.objectstore.ListPage;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The harness's connection to a cluster's buckets. Thread-safe; all methods block. */
+public final class BenchmarkStore implements AutoCloseable {
+    private static final String CLIENT_NAME = "bench";
+
+    private final Environment environment = SystemEnvironment.create();
+    private final String storeUri;
+    private final S3Stores connections;
+    private final ObjectStore objects;
+
+    public BenchmarkStore(String storeUri) {
+        this.storeUri = storeUri;
+        connections = S3Stores.open(StoreUri.parseList(storeUri), environment, ByteBufAllocator.DEFAULT, CLIENT_NAME);
+        objects = addRetries(connections.getStore());
+    }
+
+    /** Returns the lowest epoch that the nodes of a run write, as opposed to the preloader. */
+    public static long getFirstRunEpoch(Workload workload) {
+        return workload.historyChunksPerContainer() > 0 ? History.EPOCH + 1 : Format.FIRST_EPOCH;
+    }
+
+    /** Writes the tables of the workload's history, whose span ends now, to a formatted store that no node has used. */
+    public History preloadHistory(Workload workload) {
+        ClusterRecord cluster = loadClusterRecord();
+        workload.checkContainerCount(cluster.containerCount());
+        long endMillis = environment.clock().currentTimeMillis();
+        History history = new History(new HistoryPlan(
+                workload.seed(),
+                cluster.clusterId(),
+                workload.containers(),
+                workload.historyChunksPerContainer(),
+                endMillis - Math.round(workload.historySpanSeconds() * 1000),
+                endMillis,
+                storeUri,
+                new SegmentPlan(workload).getNames()));
+        HistoryPreloader.preload(history, objects, environment);
+        return history;
+    }
+
+    public FsckReport runFsck(FsckOptions options) {
+        return new Fsck(objects, loadClusterRecord(), environment, options).run();
+    }
+
+    public boolean containsKey(String key) {
+        return objects.exists(key);
+    }
+
+    public List<ListPage.Entry> listObjects(String prefix) {
+        List<ListPage.Entry> entries = new ArrayList<>();
+        String cursor = null;
+        do {
+            ListPage page = objects.list(prefix, cursor);
+            entries.addAll(page.objects());
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return entries;
+    }
+
+    /** Deletes every object under the store URI's prefixes, and returns how many remain. */
+    public int deleteAllObjects() {
+        List<String> keys = listObjects("").stream().map(ListPage.Entry::key).toList();
+        Lists.partition(keys, ObjectStore.MAX_DELETE_KEYS).forEach(objects::delete);
+        return listObjects("").size();
+    }
+
+    @Override
+    public void close() {
+        connections.close();
+    }
+
+    private ClusterRecord loadClusterRecord() {
+        return ClusterRecord.load(
+                connections.getBuckets().stream().map(this::addRetries).toList());
+    }
+
+    private ObjectStore addRetries(ObjectStore store) {
+        return new RetryingObjectStore(store, environment, RetryPolicy.BOUNDED);
+    }
+}

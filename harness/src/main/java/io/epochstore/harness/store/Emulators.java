@@ -1,0 +1,88 @@
+package io.epochstore.harness.store;
+
+import io.epochstore.emulator.control.EmulatorClient;
+import io.epochstore.emulator.control.EmulatorStatistics;
+import io.epochstore.emulator.control.FaultRule;
+import io.epochstore.emulator.control.LatencyProfile;
+import io.epochstore.emulator.control.Operation;
+import java.net.URI;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/** Controls all emulator processes behind a store as one. There are none if the store is a real one. Thread-safe. */
+public final class Emulators implements AutoCloseable {
+    private record InstalledRule(EmulatorClient emulator, long id) {}
+
+    /** Fault rules that are installed until this object is closed. */
+    public static final class InstalledRules implements AutoCloseable {
+        private final List<InstalledRule> rules;
+
+        private InstalledRules(List<InstalledRule> rules) {
+            this.rules = rules;
+        }
+
+        @Override
+        public void close() {
+            rules.forEach(rule -> rule.emulator().removeFault(rule.id()));
+        }
+    }
+
+    private final List<EmulatorClient> emulators;
+
+    public Emulators(List<URI> endpoints) {
+        emulators = endpoints.stream().map(EmulatorClient::new).toList();
+    }
+
+    public boolean isEmpty() {
+        return emulators.isEmpty();
+    }
+
+    public void setProfile(LatencyProfile profile) {
+        emulators.forEach(emulator -> emulator.setProfile(profile));
+    }
+
+    public void loadVirtualObjects() {
+        emulators.forEach(EmulatorClient::loadVirtualObjects);
+    }
+
+    public InstalledRules installRules(List<FaultRule> rules) {
+        return new InstalledRules(emulators.stream()
+                .flatMap(emulator -> rules.stream().map(rule -> new InstalledRule(emulator, emulator.addFault(rule))))
+                .toList());
+    }
+
+    public List<EmulatorStatistics> readStatistics() {
+        return emulators.stream().map(EmulatorClient::getStatistics).toList();
+    }
+
+    public long countDeletedObjects() {
+        return sumCounter(readStatistics(), each -> each.deletedObjectCount() + each.deletedVirtualObjectCount());
+    }
+
+    /** Returns the traffic since {@link #readStatistics} returned {@code before}. */
+    public StoreTraffic measureTrafficSince(List<EmulatorStatistics> before) {
+        List<EmulatorStatistics> after = readStatistics();
+        ToLongFunction<ToLongFunction<EmulatorStatistics>> increase =
+                counter -> sumCounter(after, counter) - sumCounter(before, counter);
+        return new StoreTraffic(
+                increase.applyAsLong(each -> each.getRequestCount(Operation.PUT)),
+                increase.applyAsLong(
+                        each -> each.getRequestCount(Operation.GET) + each.getRequestCount(Operation.HEAD)),
+                increase.applyAsLong(each -> each.getRequestCount(Operation.DELETE)),
+                increase.applyAsLong(each -> each.getRequestCount(Operation.LIST)),
+                increase.applyAsLong(each -> each.getPayloadBytes(Operation.PUT)),
+                increase.applyAsLong(each -> each.getPayloadBytes(Operation.GET)),
+                IntStream.range(0, after.size())
+                        .anyMatch(index -> after.get(index).wasSaturatedSince(before.get(index))));
+    }
+
+    @Override
+    public void close() {
+        emulators.forEach(EmulatorClient::close);
+    }
+
+    private static long sumCounter(List<EmulatorStatistics> statistics, ToLongFunction<EmulatorStatistics> counter) {
+        return statistics.stream().mapToLong(counter).sum();
+    }
+}
