@@ -124,7 +124,7 @@ public final class LocalCluster implements AutoCloseable {
         return Optional.ofNullable(emulator).map(ChildProcess::awaitReady);
     }
 
-    /** Returns the file from which the emulator loads a history plan, if the file exists. */
+    /** Returns the file from which an in-memory emulator loads a history plan, if the file exists. */
     public Path getHistoryFile() {
         return spec.directory().resolve("history.json");
     }
@@ -166,8 +166,7 @@ public final class LocalCluster implements AutoCloseable {
                         ? List.of(
                                 "--data-directory",
                                 spec.directory().resolve("store").toString())
-                        : List.of("--memory"));
-        arguments.addAll(List.of("--history", getHistoryFile().toString()));
+                        : List.of("--memory", "--history", getHistoryFile().toString()));
         return launchTool(arguments);
     }
 

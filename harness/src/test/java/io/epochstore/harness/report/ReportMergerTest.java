@@ -1,0 +1,113 @@
+package io.epochstore.harness.report;
+
+import static io.epochstore.harness.trace.RunClock.toMicros;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.epochstore.harness.admin.GarbageSummary;
+import io.epochstore.harness.admin.Takeover;
+import io.epochstore.harness.fault.FaultEvent;
+import io.epochstore.harness.trace.AcknowledgedAppend;
+import io.epochstore.harness.trace.Append;
+import io.epochstore.harness.trace.Interval;
+import io.epochstore.harness.trace.LoadSummary;
+import io.epochstore.harness.trace.PreloadedBytes;
+import io.epochstore.harness.trace.SegmentTrace;
+import io.epochstore.harness.trace.ShardTrace;
+import io.epochstore.harness.trace.TracedSegment;
+import io.epochstore.harness.trace.ViolationKind;
+import io.epochstore.harness.trace.Violations;
+import io.epochstore.harness.workload.FaultType;
+import io.epochstore.harness.workload.Shard;
+import io.epochstore.harness.workload.Workloads;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** In a window of 100 s, container 0 crashes at 20 s and serves again at 22 s; container 1 is falsely suspected. */
+class ReportMergerTest {
+    private static final Interval WINDOW = Interval.ofSeconds(0, 100);
+
+    private final Violations violations = new Violations();
+    private final ClusterResult cluster = new ClusterResult(
+            Workloads.createWorkload("'faults': [{'type': 'kill'}]"),
+            WINDOW,
+            toMicros(110),
+            List.of(new FaultEvent(FaultType.KILL, Interval.ofSeconds(toMicros(20), 30), List.of(0))),
+            List.of(createTakeover(0, 22), createTakeover(1, 60)),
+            List.of(2L, 2L),
+            new GarbageSummary(null, 0, 0),
+            new ClusterResult.Cost(2.0, null, null, null),
+            new Violations().toSummary());
+
+    @Test
+    void separatesStallsFromSteadyLatency() {
+        Report report = ReportMerger.mergeResults(
+                cluster, List.of(createShard(0, 0, Map.of(19.9, 2.5, 28.0, 3.0, 33.0, 0.2)), createShard(1, 0, Map.of(21.0, 0.1, 59.5, 0.9))));
+
+        assertFigure(report, "crashStallMaxMs", 2500);
+        assertFigure(report, "steadyAckP99Ms", 900);
+        assertFigure(report, "ackMaxMs", 3000);
+        assertFigure(report, "takeoverP99Ms", 500);
+        assertFigure(report, "unexplainedTakeovers", 1);
+        assertFigure(report, "mbPerCpuSecond", 2.5);
+        assertThat(report.fields()).containsEntry("valid", true).containsEntry("silentStallMaxMs", null).containsEntry("putsPerGB", null);
+    }
+
+    @Test
+    void backlogAtTheEndLowersTheAcknowledgedRate() {
+        Report report = ReportMerger.mergeResults(
+                cluster, List.of(createShard(0, 0, Map.of(99.9, 0.2)), createShard(1, 0, Map.of(99.0, 2.0))));
+
+        assertFigure(report, "offeredMBps", 0.02);
+        assertFigure(report, "ackedMBps", 0.01);
+    }
+
+    @Test
+    void sumsViolationsAndFlagsALateGenerator() {
+        violations.add(ViolationKind.LEAKED_OBJECT, "example");
+        Report report = ReportMerger.mergeResults(cluster, List.of(createShard(0, 0, Map.of()), createShard(1, 60_000, Map.of())));
+
+        assertThat(report.fields()).containsEntry("valid", false).containsEntry("violations", 2L).containsEntry("leakedObjects", 2L);
+    }
+
+    @Test
+    void refusesAMissingOrRepeatedShard() {
+        ShardResult shard = createShard(0, 0, Map.of());
+
+        assertThatThrownBy(() -> ReportMerger.mergeResults(cluster, List.of(shard))).hasMessageContaining("each shard once");
+        assertThatThrownBy(() -> ReportMerger.mergeResults(cluster, List.of(shard, shard))).hasMessageContaining("each shard once");
+    }
+
+    @Test
+    void resultsSurviveSerialization(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("result.json");
+        for (Object result : List.of(cluster, createShard(0, 0, Map.of(21.0, 1.0)))) {
+            JsonFiles.writeValue(file, result);
+
+            assertThat((Object) JsonFiles.readValue(file, result.getClass())).isEqualTo(result);
+        }
+    }
+
+    /** Returns the shard of one container, with an append of 1 MB for each map entry. */
+    private ShardResult createShard(int containerId, long sendLagMicros, Map<Double, Double> latencyBySendSeconds) {
+        SegmentTrace segment = new SegmentTrace(new TracedSegment("segment", containerId, 1, 0, 0), PreloadedBytes.NONE, violations);
+        latencyBySendSeconds.forEach((sendSeconds, latencySeconds) -> segment.recordAcknowledgement(new AcknowledgedAppend(
+                new Append(1, 1, 1_000_000, toMicros(sendSeconds)), segment.getVerifiableLength(), toMicros(sendSeconds + latencySeconds))));
+        LoadSummary summary = new LoadSummary(new Shard(containerId, 2), WINDOW, segment.getVerifiableLength(), sendLagMicros, 1, 0);
+        ShardTrace trace = new ShardTrace(summary, List.of(segment), List.of(), List.of(), List.of(), violations);
+        return new ShardResult(summary, TraceAnalyzer.analyzeTrace(trace, cluster), 0, 0, 0, violations.toSummary());
+    }
+
+    private static Takeover createTakeover(int containerId, double servingSeconds) {
+        return new Takeover(containerId, 2, "node-1", toMicros(servingSeconds - 0.5), toMicros(servingSeconds), 9, 0, false);
+    }
+
+    private static void assertFigure(Report report, String name, double expected) {
+        assertThat(report.findNumber(name).orElseThrow()).as(name).isCloseTo(expected, withinPercentage(0.2));
+    }
+}

@@ -1,0 +1,85 @@
+package io.epochstore.harness.verify;
+
+import static io.epochstore.harness.trace.ViolationKind.LEAKED_OBJECT;
+import static io.epochstore.harness.trace.ViolationKind.MISSING_OBJECT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.chunk.SegmentChunkFormat;
+import io.epochstore.core.layout.PackKey;
+import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.harness.trace.TraceFixture;
+import io.epochstore.harness.trace.ViolationKind;
+import io.epochstore.objectstore.ListPage;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The segment under test retains the offsets from 100 to 300. */
+class StoreListingTest {
+    private final TraceFixture fixture = new TraceFixture();
+    private long serial;
+
+    @BeforeEach
+    void recordAppends() {
+        for (int index = 0; index < 3; index++) {
+            fixture.acknowledgeAppend(1, index + 1, index * 100L);
+        }
+        fixture.trace.recordTruncation(100);
+    }
+
+    @Test
+    void acceptsAPartlyTruncatedChunk() {
+        assertThat(checkListing(createChunk(200, 300), createChunk(0, 200))).isEmpty();
+    }
+
+    @Test
+    void reportsAFullyTruncatedChunk() {
+        assertThat(checkListing(createChunk(0, 100), createChunk(100, 300))).containsExactly(LEAKED_OBJECT);
+    }
+
+    @Test
+    void reportsASecondCopyOfAChunk() {
+        assertThat(checkListing(createChunk(100, 300), createChunk(100, 300))).containsExactly(LEAKED_OBJECT);
+    }
+
+    @Test
+    void reportsAChunkBeyondTheLength() {
+        assertThat(checkListing(createChunk(100, 300), createChunk(300, 400))).containsExactly(LEAKED_OBJECT);
+    }
+
+    @Test
+    void reportsAChunkOfADeletedSegment() {
+        fixture.trace.recordDeletionRequest();
+
+        assertThat(checkListing(createChunk(100, 300))).containsExactly(LEAKED_OBJECT);
+    }
+
+    @Test
+    void reportsARemainingPack() {
+        assertThat(checkListing(createChunk(100, 300), new ListPage.Entry(new PackKey(0, 1, 0).format(), 500)))
+                .containsExactly(LEAKED_OBJECT);
+    }
+
+    @Test
+    void reportsAMissingFirstChunk() {
+        assertThat(checkListing(createChunk(101, 300))).containsExactly(MISSING_OBJECT);
+    }
+
+    @Test
+    void reportsAMissingLastChunk() {
+        assertThat(checkListing(createChunk(100, 299))).containsExactly(MISSING_OBJECT);
+    }
+
+    private ListPage.Entry createChunk(int startOffset, int endOffset) {
+        SegmentChunkKey key = new SegmentChunkKey(0, 1, fixture.segment.id(), startOffset, serial++);
+        return new ListPage.Entry(key.format(), SegmentChunkFormat.computeObjectSize(key, endOffset - startOffset));
+    }
+
+    private Set<ViolationKind> checkListing(ListPage.Entry... entries) {
+        StoreListing listing = new StoreListing(List.of(entries));
+        listing.checkNoPacksRemain(fixture.violations);
+        listing.checkSegment(fixture.trace, fixture.violations);
+        return fixture.findViolations();
+    }
+}
