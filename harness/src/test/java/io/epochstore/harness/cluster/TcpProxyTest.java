@@ -21,7 +21,9 @@ class TcpProxyTest {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         try (ServerSocket listener = new ServerSocket(0, 1, loopback);
                 TcpProxy proxy = new TcpProxy(
-                        0, CompletableFuture.completedFuture(loopback.getHostAddress() + ":" + listener.getLocalPort()), _ -> awaitPermit());
+                        0,
+                        CompletableFuture.completedFuture(loopback.getHostAddress() + ":" + listener.getLocalPort()),
+                        _ -> awaitPermit());
                 Socket client = new Socket(loopback, proxy.getPort());
                 Socket server = listener.accept()) {
             client.getOutputStream().write(1);

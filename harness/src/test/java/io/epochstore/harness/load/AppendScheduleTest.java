@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 class AppendScheduleTest {
     private record Entry(double seconds, int segmentIndex, int length) {}
 
-    private final Workload workload =
-            Workloads.createWorkload("'zipfExponent': 1, 'bursts': [{'atSeconds': 8, 'durationSeconds': 1, 'multiplier': 3}]");
+    private final Workload workload = Workloads.createWorkload(
+            "'zipfExponent': 1, 'bursts': [{'atSeconds': 8, 'durationSeconds': 1, 'multiplier': 3}]");
 
     @Test
     void followsTheRateTheBurstsAndTheSizeWeights() throws InterruptedException {

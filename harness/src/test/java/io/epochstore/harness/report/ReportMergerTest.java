@@ -47,7 +47,10 @@ class ReportMergerTest {
     @Test
     void separatesStallsFromSteadyLatency() {
         Report report = ReportMerger.mergeResults(
-                cluster, List.of(createShard(0, 0, Map.of(19.9, 2.5, 28.0, 3.0, 33.0, 0.2)), createShard(1, 0, Map.of(21.0, 0.1, 59.5, 0.9))));
+                cluster,
+                List.of(
+                        createShard(0, 0, Map.of(19.9, 2.5, 28.0, 3.0, 33.0, 0.2)),
+                        createShard(1, 0, Map.of(21.0, 0.1, 59.5, 0.9))));
 
         assertFigure(report, "crashStallMaxMs", 2500);
         assertFigure(report, "steadyAckP99Ms", 900);
@@ -55,7 +58,10 @@ class ReportMergerTest {
         assertFigure(report, "takeoverP99Ms", 500);
         assertFigure(report, "unexplainedTakeovers", 1);
         assertFigure(report, "mbPerCpuSecond", 2.5);
-        assertThat(report.fields()).containsEntry("valid", true).containsEntry("silentStallMaxMs", null).containsEntry("putsPerGB", null);
+        assertThat(report.fields())
+                .containsEntry("valid", true)
+                .containsEntry("silentStallMaxMs", null)
+                .containsEntry("putsPerGB", null);
     }
 
     @Test
@@ -70,17 +76,23 @@ class ReportMergerTest {
     @Test
     void sumsViolationsAndFlagsALateGenerator() {
         violations.add(ViolationKind.LEAKED_OBJECT, "example");
-        Report report = ReportMerger.mergeResults(cluster, List.of(createShard(0, 0, Map.of()), createShard(1, 60_000, Map.of())));
+        Report report = ReportMerger.mergeResults(
+                cluster, List.of(createShard(0, 0, Map.of()), createShard(1, 60_000, Map.of())));
 
-        assertThat(report.fields()).containsEntry("valid", false).containsEntry("violations", 2L).containsEntry("leakedObjects", 2L);
+        assertThat(report.fields())
+                .containsEntry("valid", false)
+                .containsEntry("violations", 2L)
+                .containsEntry("leakedObjects", 2L);
     }
 
     @Test
     void refusesAMissingOrRepeatedShard() {
         ShardResult shard = createShard(0, 0, Map.of());
 
-        assertThatThrownBy(() -> ReportMerger.mergeResults(cluster, List.of(shard))).hasMessageContaining("each shard once");
-        assertThatThrownBy(() -> ReportMerger.mergeResults(cluster, List.of(shard, shard))).hasMessageContaining("each shard once");
+        assertThatThrownBy(() -> ReportMerger.mergeResults(cluster, List.of(shard)))
+                .hasMessageContaining("each shard once");
+        assertThatThrownBy(() -> ReportMerger.mergeResults(cluster, List.of(shard, shard)))
+                .hasMessageContaining("each shard once");
     }
 
     @Test
@@ -95,16 +107,22 @@ class ReportMergerTest {
 
     /** Returns the shard of one container, with an append of 1 MB for each map entry. */
     private ShardResult createShard(int containerId, long sendLagMicros, Map<Double, Double> latencyBySendSeconds) {
-        SegmentTrace segment = new SegmentTrace(new TracedSegment("segment", containerId, 1, 0, 0), PreloadedBytes.NONE, violations);
-        latencyBySendSeconds.forEach((sendSeconds, latencySeconds) -> segment.recordAcknowledgement(new AcknowledgedAppend(
-                new Append(1, 1, 1_000_000, toMicros(sendSeconds)), segment.getVerifiableLength(), toMicros(sendSeconds + latencySeconds))));
-        LoadSummary summary = new LoadSummary(new Shard(containerId, 2), WINDOW, segment.getVerifiableLength(), sendLagMicros, 1, 0);
+        SegmentTrace segment =
+                new SegmentTrace(new TracedSegment("segment", containerId, 1, 0, 0), PreloadedBytes.NONE, violations);
+        latencyBySendSeconds.forEach(
+                (sendSeconds, latencySeconds) -> segment.recordAcknowledgement(new AcknowledgedAppend(
+                        new Append(1, 1, 1_000_000, toMicros(sendSeconds)),
+                        segment.getVerifiableLength(),
+                        toMicros(sendSeconds + latencySeconds))));
+        LoadSummary summary =
+                new LoadSummary(new Shard(containerId, 2), WINDOW, segment.getVerifiableLength(), sendLagMicros, 1, 0);
         ShardTrace trace = new ShardTrace(summary, List.of(segment), List.of(), List.of(), List.of(), violations);
         return new ShardResult(summary, TraceAnalyzer.analyzeTrace(trace, cluster), 0, 0, 0, violations.toSummary());
     }
 
     private static Takeover createTakeover(int containerId, double servingSeconds) {
-        return new Takeover(containerId, 2, "node-1", toMicros(servingSeconds - 0.5), toMicros(servingSeconds), 9, 0, false);
+        return new Takeover(
+                containerId, 2, "node-1", toMicros(servingSeconds - 0.5), toMicros(servingSeconds), 9, 0, false);
     }
 
     private static void assertFigure(Report report, String name, double expected) {

@@ -174,7 +174,8 @@ class SegmentTraceTest {
 
     @Test
     void checksPreloadedBytesAndTheirTruncation() {
-        SegmentTrace preloaded = new SegmentTrace(new TracedSegment("preloaded", 1, 1, 10, 0), new ConstantHistory(), fixture.violations);
+        SegmentTrace preloaded = new SegmentTrace(
+                new TracedSegment("preloaded", 1, 1, 10, 0), new ConstantHistory(), fixture.violations);
         preloaded.checkBytes(8, ByteBuffer.wrap(new byte[] {7, 7}));
         assertThat(fixture.findViolations()).isEmpty();
 
@@ -184,7 +185,8 @@ class SegmentTraceTest {
     }
 
     private void reportState(long startOffset, long length, boolean sealed, double seconds) {
-        trace.checkState(trace.getProvenState(), new SegmentState(startOffset, length, sealed), RunClock.toMicros(seconds));
+        trace.checkState(
+                trace.getProvenState(), new SegmentState(startOffset, length, sealed), RunClock.toMicros(seconds));
     }
 
     private static final class ConstantHistory implements PreloadedBytes {

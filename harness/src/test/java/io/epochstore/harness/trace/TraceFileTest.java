@@ -22,7 +22,9 @@ class TraceFileTest {
         List<ReadSample> reads = List.of(new ReadSample(0, 1, 2, 3));
         Path file = directory.resolve("trace");
 
-        TraceFile.writeTrace(new ShardTrace(summary, List.of(fixture.trace), List.of(tail), reads, List.of(), fixture.violations), file);
+        TraceFile.writeTrace(
+                new ShardTrace(summary, List.of(fixture.trace), List.of(tail), reads, List.of(), fixture.violations),
+                file);
         ShardTrace copy = TraceFile.readTrace(file, PreloadedBytes.NONE);
         copy.segments().getFirst().checkCompleteness();
 
@@ -30,6 +32,7 @@ class TraceFileTest {
         assertThat(copy.randomReads()).isEqualTo(reads);
         assertThat(copy.segments().getFirst().getAppends()).isEqualTo(fixture.trace.getAppends());
         assertThat(copy.tails().getFirst().getNextOffset()).isEqualTo(100);
-        assertThat(copy.violations().toSummary().counts()).containsOnlyKeys(ViolationKind.STALE_READ, ViolationKind.STRAY_BYTES);
+        assertThat(copy.violations().toSummary().counts())
+                .containsOnlyKeys(ViolationKind.STALE_READ, ViolationKind.STRAY_BYTES);
     }
 }

@@ -16,7 +16,9 @@ class SegmentPlanTest {
     @Test
     void shiftChangesRanksButNotTheTailedShare() {
         assertThat(streamIndexes(SegmentPlan.Role::tailed)).hasSize(25);
-        assertThat(plan.computeShares(1)).isNotEqualTo(plan.computeShares(0)).containsExactlyInAnyOrder(plan.computeShares(0));
+        assertThat(plan.computeShares(1))
+                .isNotEqualTo(plan.computeShares(0))
+                .containsExactlyInAnyOrder(plan.computeShares(0));
         assertThat(streamShares(1, SegmentPlan.Role::tailed).sum())
                 .isCloseTo(streamShares(0, SegmentPlan.Role::tailed).sum(), within(1e-9))
                 .isCloseTo(0.25, within(0.02));
@@ -24,9 +26,11 @@ class SegmentPlanTest {
 
     @Test
     void exemptSegmentsAreTheColdestAndOccurInEveryContainer() {
-        assertThat(streamIndexes(SegmentPlan.Role::exempt).map(index -> Routing.getContainerOfName(plan.getNames().get(index), 4)))
+        assertThat(streamIndexes(SegmentPlan.Role::exempt)
+                        .map(index -> Routing.getContainerOfName(plan.getNames().get(index), 4)))
                 .containsExactlyInAnyOrder(0, 1, 2, 3);
-        assertThat(streamIndexes(SegmentPlan.Role::exempt).mapToLong(plan::getRetentionMillis)).containsOnly(0L);
+        assertThat(streamIndexes(SegmentPlan.Role::exempt).mapToLong(plan::getRetentionMillis))
+                .containsOnly(0L);
         assertThat(streamShares(3, SegmentPlan.Role::exempt).max().orElseThrow())
                 .isLessThan(streamShares(3, role -> !role.exempt()).min().orElseThrow());
     }

@@ -20,7 +20,8 @@ class WorkloadParserTest {
     void parsesEveryShippedWorkload() throws IOException {
         assertThat(MoreFiles.listFiles(WORKLOADS))
                 .isNotEmpty()
-                .allSatisfy(file -> assertThat(file).hasFileName(WorkloadParser.parseFile(file, Map.of()).name() + ".json"));
+                .allSatisfy(file -> assertThat(file)
+                        .hasFileName(WorkloadParser.parseFile(file, Map.of()).name() + ".json"));
     }
 
     @Test
@@ -36,7 +37,8 @@ class WorkloadParserTest {
     @Test
     void overridesAreJsonOrStrings() {
         Workload workload = WorkloadParser.parseFile(
-                WORKLOADS.resolve("smoke.json"), Map.of("rateMBps", "2.5", "faults", "[]", "storeProfile", "s3-express"));
+                WORKLOADS.resolve("smoke.json"),
+                Map.of("rateMBps", "2.5", "faults", "[]", "storeProfile", "s3-express"));
 
         assertThat(workload.rateMBps()).isEqualTo(2.5);
         assertThat(workload.faults()).isEmpty();
@@ -76,6 +78,7 @@ class WorkloadParserTest {
 
     @Test
     void syntaxErrorNamesTheLine() {
-        assertThatThrownBy(() -> Workloads.createWorkload("'nodes': 3")).hasMessageContainingAll("line 2", "Duplicate", "nodes");
+        assertThatThrownBy(() -> Workloads.createWorkload("'nodes': 3"))
+                .hasMessageContainingAll("line 2", "Duplicate", "nodes");
     }
 }
