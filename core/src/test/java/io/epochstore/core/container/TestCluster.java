@@ -13,8 +13,6 @@ import io.epochstore.core.api.Termination;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.layout.ClusterRecord;
-import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.simulator.SimulatedObjectStore;
@@ -196,6 +194,13 @@ final class TestCluster {
         return (ContainerException) failure;
     }
 
+    void assertFailedWith(Container container, Class<? extends Throwable> expectedCause) {
+        Termination termination = await(container.getTermination());
+        assertThat(termination.reason()).isEqualTo(Termination.Reason.FAILED);
+        assertThat(termination.cause()).isInstanceOf(expectedCause);
+        containers.remove(container);
+    }
+
     void sleepMillis(long millis) {
         environment.scheduler().sleep(Duration.ofMillis(millis));
     }
@@ -206,11 +211,7 @@ final class TestCluster {
         for (Container container : containers) {
             Termination termination = await(container.getTermination());
             if (termination.reason() == Termination.Reason.FAILED) {
-                assertThat(termination.cause())
-                        .isInstanceOfAny(
-                                CorruptObjectException.class,
-                                ObjectStoreException.class,
-                                UnsupportedOperationException.class);
+                throw new AssertionError("a container failed", termination.cause());
             }
         }
         allocator.assertNoLeaks();

@@ -1,0 +1,154 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.checkpoint.CheckpointSettings;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.segment.CommitSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class BackpressureTest {
+    private static final String PAYLOAD = "x".repeat(10_000);
+    private static final ContainerConfig SMALL_BUDGET =
+            ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(100_000));
+
+    @Test
+    void liveLogStaysWithinItsBoundsWhileCheckpointsStall() {
+        for (var commit : List.of(
+                new CommitSettings(Duration.ZERO, 1, 1, 4, 1 << 20, 100),
+                new CommitSettings(Duration.ZERO, 1, 1, 512, 45_000, 100))) {
+            runScenario(ContainerConfig.DEFAULT.withCommit(commit), cluster -> {
+                Container container = cluster.openContainer("a");
+                Writer writer = cluster.createSegment(container, "truck");
+                cluster.await(container.checkpointNow());
+                CompletableFuture<Void> release = cluster.holdCreates("a", "/pack/");
+                List<CompletableFuture<Long>> results = startAppends(cluster, container, writer, 20);
+                cluster.sleepMillis(30_000);
+
+                assertThat(results).filteredOn(CompletableFuture::isDone).hasSize(4);
+                assertThat(container.getStatus().backlog().liveLogChunks()).isEqualTo(4);
+                release.complete(null);
+                cluster.await(results.getLast());
+                assertThat(cluster.readAll(container, writer)).isEqualTo(PAYLOAD.repeat(20));
+            });
+        }
+    }
+
+    @Test
+    void successorCheckpointsFullInheritedLogInBoundedPrefixes() {
+        ContainerConfig config = ContainerConfig.DEFAULT
+                .withCommit(new CommitSettings(Duration.ZERO, 1, 1, 12, 1 << 20, 100))
+                .withCheckpoint(new CheckpointSettings(25_000, 128, Duration.ofSeconds(15), 1 << 20, 4))
+                .withMemory(new MemorySettings(1 << 20, 25_000, 1 << 20, 1 << 20, 1 << 20));
+        runScenario(config, cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            CompletableFuture<Void> release = cluster.holdCreates("a", "/pack/");
+            cluster.await(startAppends(cluster, first, writer, 10).getLast());
+            assertThat(first.getStatus().backlog().liveLogChunks()).isEqualTo(12);
+
+            Container second = cluster.openContainer("b");
+            cluster.await(second.checkpointNow());
+            assertThat(cluster.findKeys("E2/pack/")).hasSize(5);
+            cluster.append(second, writer.newAppend(11, PAYLOAD));
+            assertThat(cluster.readAll(second, writer)).isEqualTo(PAYLOAD.repeat(11));
+            release.complete(null);
+        });
+    }
+
+    @Test
+    void stalledContainerIsRefusedWhileOthersOnItsNodeProceed() {
+        runScenario(SMALL_BUDGET, cluster -> {
+            Container stalled = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(stalled, "truck");
+            CompletableFuture<Void> release = cluster.holdCreates("a", "c" + TestCluster.CONTAINER_ID + "/");
+            List<CompletableFuture<Long>> results = startAppends(cluster, stalled, writer, 8);
+            cluster.assertFailure(ErrorCode.OVERLOADED, results.getLast());
+
+            Container healthy = cluster.createContainer("a", 0);
+            cluster.await(healthy.open(TakeoverHint.NONE));
+            assertThat(cluster.append(
+                            healthy, cluster.createSegment(healthy, "other").newAppend(1, PAYLOAD)))
+                    .isZero();
+
+            release.complete(null);
+            cluster.sleepMillis(3000);
+            cluster.assertFailure(ErrorCode.SEQUENCE_GAP, cluster.startAppend(stalled, writer.newAppend(9, PAYLOAD)));
+            assertThat(cluster.append(stalled, writer.newAppend(8, PAYLOAD))).isEqualTo(70_000);
+        });
+    }
+
+    @Test
+    void memoryPressureCheckpointsIdleContainer() {
+        runScenario(SMALL_BUDGET, cluster -> {
+            Container idle = cluster.openContainer("a");
+            cluster.await(startAppends(cluster, idle, cluster.createSegment(idle, "truck"), 4)
+                    .getLast());
+            Container active = cluster.createContainer("a", 0);
+            cluster.await(active.open(TakeoverHint.NONE));
+            Writer writer = cluster.createSegment(active, "other");
+            assertThat(idle.getStatus().backlog().liveLogBytes()).isGreaterThan(40_000);
+
+            cluster.append(active, writer.newAppend(1, PAYLOAD));
+            cluster.sleepMillis(3000);
+            assertThat(idle.getStatus().backlog().liveLogBytes()).isZero();
+        });
+    }
+
+    @Test
+    void laterCheckpointIsNotPublishedBeforeEarlierOne() {
+        runScenario(
+                ContainerConfig.DEFAULT.withCheckpoint(
+                        new CheckpointSettings(1 << 20, 1, Duration.ofSeconds(15), 1 << 20, 4)),
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    CompletableFuture<Void> release = cluster.holdCreates("a", "/pack/O0");
+                    cluster.append(container, writer.newAppend(1, "one"));
+                    cluster.append(container, writer.newAppend(2, "two"));
+                    cluster.sleepMillis(5000);
+
+                    assertThat(cluster.findKeys("/pack/"))
+                            .singleElement()
+                            .asString()
+                            .endsWith("/O1");
+                    assertThat(container.getStatus().backlog().liveLogChunks()).isEqualTo(2);
+                    assertThat(cluster.readAll(cluster.openContainer("b"), writer))
+                            .isEqualTo("onetwo");
+                    release.complete(null);
+                });
+    }
+
+    @Test
+    void hotSegmentBypassesPackAndTablesAreMerged() {
+        runScenario(
+                ContainerConfig.DEFAULT.withCheckpoint(
+                        new CheckpointSettings(1 << 20, 128, Duration.ofSeconds(15), PAYLOAD.length(), 4)),
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    for (int sequence = 1; sequence <= 40; sequence++) {
+                        cluster.append(container, writer.newAppend(sequence, PAYLOAD));
+                        cluster.await(container.checkpointNow());
+                        assertThat(cluster.findKeys("/pack/")).isEmpty();
+                    }
+                    assertThat(container.getStatus().backlog().tableChunks()).isLessThan(12);
+                    assertThat(cluster.readAll(container, writer)).isEqualTo(PAYLOAD.repeat(40));
+                });
+    }
+
+    private static List<CompletableFuture<Long>> startAppends(
+            TestCluster cluster, Container container, Writer writer, int count) {
+        return LongStream.rangeClosed(1, count)
+                .mapToObj(sequence -> cluster.startAppend(container, writer.newAppend(sequence, PAYLOAD)))
+                .toList();
+    }
+}

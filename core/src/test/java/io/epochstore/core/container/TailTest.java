@@ -1,0 +1,157 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.TailEvent;
+import io.epochstore.core.api.TailListener;
+import io.epochstore.core.api.TailSession;
+import io.epochstore.core.checkpoint.CheckpointSettings;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+class TailTest {
+    /** Records subscriptions that start at offset 0, and checks that their bytes are contiguous. */
+    private static final class RecordingListener implements TailListener {
+        final Map<Long, String> textById = new TreeMap<>();
+        final List<TailEvent> finalEvents = new ArrayList<>();
+        BooleanSupplier readiness = () -> true;
+        int batchCount;
+
+        @Override
+        public boolean isReady() {
+            return readiness.getAsBoolean();
+        }
+
+        @Override
+        public void onEvents(List<TailEvent> events) {
+            batchCount++;
+            for (TailEvent event : events) {
+                if (event instanceof TailEvent.Data(long id, long offset, ByteBuf bytes)) {
+                    assertThat(offset).isEqualTo(textById.getOrDefault(id, "").length());
+                    textById.merge(id, bytes.toString(StandardCharsets.UTF_8), String::concat);
+                    bytes.release();
+                } else {
+                    finalEvents.add(event);
+                }
+            }
+        }
+    }
+
+    @Test
+    void oneCommitIsPushedAsOneBatchAndSealOrDeleteEndsSubscription() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer first = cluster.createSegment(container, "first");
+            Writer second = cluster.createSegment(container, "second");
+            var listener = new RecordingListener();
+            TailSession session = container.openTailSession(listener);
+            session.subscribe(1, first.segmentId(), 0);
+            session.subscribe(2, second.segmentId(), 0);
+            session.subscribe(3, second.segmentId(), 0);
+            cluster.sleepMillis(1000);
+            session.unsubscribe(3);
+
+            cluster.await(container.append(List.of(first.newAppend(1, "one"), second.newAppend(1, "two")), () -> {}));
+            assertThat(listener.textById).isEqualTo(Map.of(1L, "one", 2L, "two"));
+            assertThat(listener.batchCount).isOne();
+
+            cluster.await(container.sealSegment(first.segmentId()));
+            cluster.await(container.deleteSegment(second.segmentId()));
+            assertThat(listener.finalEvents).hasSize(2).first().isEqualTo(new TailEvent.EndOfSegment(1, 3));
+            assertThat(listener.finalEvents.getLast()).extracting("code").isEqualTo(ErrorCode.SEGMENT_NOT_FOUND);
+        });
+    }
+
+    @Test
+    void intermittentlyReadyListenerReceivesEveryByteOnce() {
+        runScenario(
+                ContainerConfig.DEFAULT.withCheckpoint(
+                        new CheckpointSettings(1 << 20, 3, Duration.ofSeconds(1), 1 << 20, 2)),
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    var listener = new RecordingListener();
+                    TailSession session = container.openTailSession(listener);
+                    session.subscribe(1, writer.segmentId(), 0);
+                    var random = cluster.simulation.newRandom();
+                    var expected = new StringBuilder();
+                    for (int sequence = 1; sequence <= 200; sequence++) {
+                        if (random.nextInt(4) == 0) {
+                            boolean ready = random.nextBoolean();
+                            listener.readiness = () -> ready;
+                            session.resume();
+                        }
+                        expected.append(sequence);
+                        cluster.append(container, writer.newAppend(sequence, Integer.toString(sequence)));
+                    }
+                    listener.readiness = () -> false;
+                    cluster.append(container, writer.newAppend(201, "last"));
+                    cluster.await(container.sealSegment(writer.segmentId()));
+                    assertThat(listener.textById.get(1L)).doesNotContain("last");
+
+                    listener.readiness = () -> true;
+                    session.resume();
+                    cluster.sleepMillis(10_000);
+                    assertThat(listener.textById).containsEntry(1L, expected + "last");
+                    assertThat(listener.finalEvents)
+                            .containsExactly(new TailEvent.EndOfSegment(1, expected.length() + 4L));
+                });
+    }
+
+    @Test
+    void invalidSubscriptionsAndHandoffAreReported() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "one"));
+            cluster.await(container.truncateSegment(writer.segmentId(), 1));
+            var listener = new RecordingListener();
+            TailSession session = container.openTailSession(listener);
+            for (long offset : List.of(-1L, 0L, 4L, 3L)) {
+                session.subscribe(offset, writer.segmentId(), offset);
+                cluster.sleepMillis(1000);
+            }
+            cluster.await(container.handOff());
+            session.subscribe(9, writer.segmentId(), 3);
+            cluster.sleepMillis(1);
+
+            assertThat(listener.finalEvents)
+                    .extracting("code")
+                    .containsExactly(
+                            ErrorCode.INVALID_ARGUMENT,
+                            ErrorCode.OFFSET_TRUNCATED,
+                            ErrorCode.OFFSET_OUT_OF_RANGE,
+                            ErrorCode.NOT_OWNER,
+                            ErrorCode.NOT_OWNER);
+        });
+    }
+
+    @Test
+    void unexpectedExceptionOnExecutorStopsContainer() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            var listener = new RecordingListener();
+            listener.readiness = () -> {
+                throw new UnsupportedOperationException("injected defect");
+            };
+            container.openTailSession(listener).subscribe(1, writer.segmentId(), 0);
+            cluster.sleepMillis(1000);
+            cluster.append(container, writer.newAppend(1, "one"));
+
+            cluster.assertFailedWith(container, UnsupportedOperationException.class);
+            assertThat(listener.finalEvents).extracting("code").containsExactly(ErrorCode.NOT_OWNER);
+        });
+    }
+}
