@@ -1,6 +1,9 @@
 package io.epochstore.harness.store;
 
 import com.google.common.collect.Lists;
+import io.epochstore.core.fsck.Fsck;
+import io.epochstore.core.fsck.FsckOptions;
+import io.epochstore.core.fsck.FsckReport;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.Format;
 import io.epochstore.harness.history.History;
@@ -56,6 +59,10 @@ public final class BenchmarkStore implements AutoCloseable {
                 new SegmentPlan(workload).getNames()));
         HistoryPreloader.preload(history, objects, environment);
         return history;
+    }
+
+    public FsckReport runFsck(FsckOptions options) {
+        return new Fsck(objects, loadClusterRecord(), environment, options).run();
     }
 
     public boolean containsKey(String key) {

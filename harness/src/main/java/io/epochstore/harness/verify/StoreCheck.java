@@ -1,5 +1,7 @@
 package io.epochstore.harness.verify;
 
+import io.epochstore.core.fsck.FsckOptions;
+import io.epochstore.core.fsck.FsckReport;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.harness.history.History;
 import io.epochstore.harness.history.HistorySegment;
@@ -12,6 +14,7 @@ import io.epochstore.harness.workload.Workload;
 import io.epochstore.objectstore.ListPage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -21,8 +24,14 @@ import java.util.stream.LongStream;
 /** Finds leaked and missing objects in the store of a settled cluster. All methods block. */
 public final class StoreCheck {
     private static final int CONCURRENT_REQUESTS = 32;
+    /** The read-back verifies all of the run's payloads, so fsck only samples them. */
+    private static final double PAYLOAD_FRACTION = 0.02;
+
+    private static final double SAMPLED_HISTORY_CHUNKS = 2000;
+    private static final int MAX_EXAMPLES = 20;
 
     private final BenchmarkStore store;
+    private final Workload workload;
     private final Violations violations;
     private final StoreListing listing;
 
@@ -30,6 +39,7 @@ public final class StoreCheck {
     public StoreCheck(BenchmarkStore store, Workload workload, List<Long> finalEpochs, Violations violations)
             throws InterruptedException, ExecutionException {
         this.store = store;
+        this.workload = workload;
         this.violations = violations;
         List<String> prefixes = new ArrayList<>();
         for (int containerId = 0; containerId < finalEpochs.size(); containerId++) {
@@ -47,6 +57,21 @@ public final class StoreCheck {
     /** Compares the whole store with its metadata. */
     public void checkMetadata() {
         listing.checkNoPacksRemain(violations);
+        double historyChunks = (double) workload.historyChunksPerContainer() * workload.containers();
+        FsckReport report = store.runFsck(new FsckOptions(
+                PAYLOAD_FRACTION,
+                BenchmarkStore.getFirstRunEpoch(workload),
+                Math.min(1, SAMPLED_HISTORY_CHUNKS / historyChunks)));
+        violations.addAll(new Violations.Summary(
+                Map.of(
+                        ViolationKind.LEAKED_OBJECT, report.leakedObjects() + report.unknownObjects(),
+                        ViolationKind.MISSING_OBJECT, report.missingObjects(),
+                        ViolationKind.CORRUPT_METADATA,
+                                report.corruptObjects() + report.gaps() + report.incompleteContainers()),
+                report.problems().stream()
+                        .limit(MAX_EXAMPLES)
+                        .map(problem -> "fsck: " + problem)
+                        .toList()));
     }
 
     /**
