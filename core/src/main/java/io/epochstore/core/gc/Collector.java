@@ -28,6 +28,9 @@ final class Collector {
     private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 10;
     private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(100);
 
+    /** Constant, because an exponential backoff would let one failed key in every request stall the collector. */
+    private static final Duration PARTIAL_FAILURE_DELAY = Duration.ofSeconds(2);
+
     private final MaintenanceContext context;
     private final GcSettings settings;
     private final MaintenanceLoop loop;
@@ -51,7 +54,7 @@ final class Collector {
     }
 
     void start() {
-        loop.start(() -> collectBatch() == BatchResult.FULL ? Duration.ZERO : settings.interval());
+        loop.start(this::runPass);
     }
 
     /**
@@ -77,6 +80,18 @@ final class Collector {
 
     long getCollectedCount() {
         return collectedCount.get();
+    }
+
+    private Duration runPass() {
+        long previousCount = collectedCount.get();
+        try {
+            return collectBatch() == BatchResult.FULL ? Duration.ZERO : settings.interval();
+        } catch (ObjectStoreException failure) {
+            if (!failure.isRetryable() || collectedCount.get() == previousCount) {
+                throw failure;
+            }
+            return PARTIAL_FAILURE_DELAY;
+        }
     }
 
     private BatchResult collectBatchWithRetries() {

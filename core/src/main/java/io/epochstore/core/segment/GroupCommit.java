@@ -30,6 +30,7 @@ final class GroupCommit implements LogWriter.Listener {
     private static final int CHUNK_OVERHEAD_BYTES = 256;
 
     private final EpochContext context;
+    private final CommitClock commitClock;
     private final CommitSettings settings;
     private final CommittedState state;
     private final MemoryAccount account;
@@ -63,6 +64,8 @@ final class GroupCommit implements LogWriter.Listener {
             OwnershipConfirmer confirmer,
             CommitListener listener) {
         this.context = context;
+        this.commitClock =
+                new CommitClock(context.store().objects(), context.environment().clock());
         this.settings = settings;
         this.state = state;
         this.account = account;
@@ -174,7 +177,7 @@ final class GroupCommit implements LogWriter.Listener {
         timer.cancel();
         Clock clock = context.environment().clock();
         nextWriteNanos = clock.nanoTime() + settings.interval().toNanos();
-        advanceCommitTime(context.store().objects().estimateTimeMillis().orElseGet(clock::currentTimeMillis));
+        advanceCommitTime(commitClock.readTimeMillis());
         writer.write(openBatch, commitTimeMillis);
         inFlight.addLast(takeOpenGroup());
         inFlight.getLast().commands.forEach(Command::releasePayloads);

@@ -1,0 +1,166 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.gc.GcSettings;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AuditTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"/pack/", "/table/", "/segment/"})
+    void chunkThatAFencedOwnerFinishesLateIsDeletedWithoutAnOperator(String keyPart) {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, "data"));
+            CompletableFuture<Void> release = cluster.holdCreates("a", keyPart);
+            var _ = first.compactNow();
+            cluster.sleepMillis(2000);
+            cluster.openContainer("b").close();
+            Container third = cluster.openContainer("c");
+            cluster.sleepMillis(30_000);
+            assertThat(cluster.store.getRequestCount(Operation.LIST)).isZero();
+
+            List<String> earlierKeys = cluster.findKeys("E1" + keyPart);
+            release.complete(null);
+            cluster.sleepMillis(1000);
+            List<String> lateKeys = cluster.findKeys("E1" + keyPart).stream()
+                    .filter(key -> !earlierKeys.contains(key))
+                    .toList();
+            assertThat(lateKeys).isNotEmpty();
+            cluster.sleepMillis(60_000);
+
+            assertThat(cluster.findKeys("")).doesNotContainAnyElementsOf(lateKeys);
+            assertThat(cluster.readAll(third, writer)).isEqualTo("data");
+        });
+    }
+
+    @Test
+    void auditNowDeletesOrphansAndNothingElse() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, "data"));
+            cluster.await(first.compactNow());
+            first.close();
+            Container second = cluster.openContainer("b");
+            cluster.await(second.collectNow());
+            List<String> seals = findSlots(cluster, 1);
+            assertThat(seals).hasSize(2);
+            List<String> orphans = List.of(
+                    "c3/E1/log/O0",
+                    "c3/E1/log/O900",
+                    "c3/E1/journal/O1",
+                    "c3/E1/pack/O900",
+                    "c3/E1/table/O900",
+                    "c3/E1/segment/" + writer.segmentId() + "/O0-900",
+                    "c3/E1/segment/900/O0-0");
+            List<String> foreignKeys = List.of("c3/notes.txt", "c3/E1/pack/O007", "c3/E3/pack/O0");
+            addObjects(cluster, orphans);
+            addObjects(cluster, foreignKeys);
+
+            cluster.await(second.auditNow(2));
+            assertThat(cluster.findKeys("")).containsAll(orphans);
+            cluster.await(second.auditNow(0));
+
+            assertThat(cluster.findKeys(""))
+                    .doesNotContainAnyElementsOf(orphans)
+                    .containsAll(foreignKeys)
+                    .containsAll(seals)
+                    .contains("c3/epoch/E1", "c3/epoch/E2");
+            assertThat(cluster.readAll(second, writer)).isEqualTo("data");
+        });
+    }
+
+    @Test
+    void auditSparesUnpublishedOutputsAndTheInheritedLog() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, "one"));
+            first.close();
+            var release = new CompletableFuture<Void>();
+            cluster.store.setFaultInjector(request ->
+                    request.operation() == Operation.CREATE && request.key().contains("/pack/")
+                            ? new StoreFault.HoldResponse(release)
+                            : new StoreFault.None());
+            Container second = cluster.openContainer("b");
+            cluster.append(second, writer.newAppend(2, "two"));
+            cluster.sleepMillis(2000);
+
+            cluster.await(second.auditNow(0));
+
+            assertThat(cluster.findKeys(""))
+                    .contains("c3/E1/log/O0", "c3/E2/log/O0", "c3/E2/journal/O1", "c3/E2/pack/O0");
+            release.complete(null);
+            cluster.await(second.checkpointNow());
+            assertThat(cluster.readAll(cluster.openContainer("c"), writer)).isEqualTo("onetwo");
+        });
+    }
+
+    @Test
+    void auditSparesAChunkThatIsPublishedDuringTheListing() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.store.setFaultInjector(request -> request.operation() == Operation.LIST
+                    ? new StoreFault.Delay(Duration.ofSeconds(2))
+                    : new StoreFault.None());
+            CompletableFuture<Void> audit = container.auditNow(0);
+            for (int sequence = 1; sequence <= 40; sequence++) {
+                cluster.append(container, writer.newAppend(sequence, "x"));
+                cluster.await(container.checkpointNow());
+                cluster.sleepMillis(1500);
+            }
+            cluster.await(audit);
+
+            assertThat(cluster.readAll(cluster.openContainer("b"), writer)).isEqualTo("x".repeat(40));
+        });
+    }
+
+    @Test
+    void rotationFindsAnOldOrphanAlthoughEveryEpochIsShorterThanItsInterval() {
+        GcSettings defaults = GcSettings.DEFAULT;
+        var rotationOnly = new GcSettings(
+                defaults.interval(),
+                defaults.batchSize(),
+                defaults.maxClockSkew(),
+                defaults.writerIdleTimeout(),
+                List.of(),
+                defaults.auditRotationInterval());
+        runScenario(ContainerConfig.DEFAULT.withGc(rotationOnly), cluster -> {
+            String orphan = "c3/E5/segment/900/O0-0";
+            addObjects(cluster, List.of(orphan));
+            for (int epoch = 1; epoch <= 20; epoch++) {
+                Container container = cluster.openContainer("a");
+                cluster.sleepMillis(
+                        defaults.auditRotationInterval().dividedBy(4).toMillis());
+                container.close();
+            }
+
+            assertThat(cluster.findKeys(orphan)).isEmpty();
+            assertThat(cluster.store.getRequestCount(Operation.LIST)).isLessThanOrEqualTo(10);
+        });
+    }
+
+    private static List<String> findSlots(TestCluster cluster, long epoch) {
+        return Stream.of("/log/", "/journal/")
+                .flatMap(kind -> cluster.findKeys("/E" + epoch + kind).stream())
+                .toList();
+    }
+
+    private static void addObjects(TestCluster cluster, List<String> keys) {
+        keys.forEach(key -> cluster.store.getBackingStore().getObjects().put(key, new byte[1]));
+    }
+}

@@ -1,0 +1,147 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.checkpoint.CheckpointSettings;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.gc.GcSettings;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class CollectionTest {
+    private static final GcSettings DEFAULT = GcSettings.DEFAULT;
+
+    /** Every checkpoint writes segment chunks directly, and marking and collection take several batches. */
+    private static final ContainerConfig SMALL_BATCHES = ContainerConfig.DEFAULT
+            .withCheckpoint(new CheckpointSettings(1000, 128, Duration.ofSeconds(15), 1, 8))
+            .withGc(new GcSettings(
+                    DEFAULT.interval(),
+                    4,
+                    DEFAULT.maxClockSkew(),
+                    DEFAULT.writerIdleTimeout(),
+                    DEFAULT.fencedEpochAuditDelays(),
+                    DEFAULT.auditRotationInterval()));
+
+    @Test
+    void chunkIsDeletedOnlyWhenItsLastByteIsTruncated() {
+        runScenario(SMALL_BATCHES, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = writeChunks(cluster, container, 3);
+            for (int offset : List.of(9, 10, 11, 19, 20, 29, 30)) {
+                cluster.await(container.truncateSegment(writer.segmentId(), offset));
+                cluster.await(container.collectNow());
+
+                assertThat(cluster.findKeys("/segment/")).hasSize(3 - offset / 10);
+                assertThat(cluster.readText(container, writer.segmentId(), offset, Long.MAX_VALUE))
+                        .isEqualTo("0123456789".repeat(3).substring(offset));
+                assertThat(container.getStatus().backlog().gc().garbageChunks()).isZero();
+                assertThat(container.getStatus().backlog().gc().garbageBytes()).isZero();
+            }
+        });
+    }
+
+    @Test
+    void deletionResumesAfterCrashesAndSparesTheRecreatedName() {
+        runScenario(SMALL_BATCHES, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer deleted = writeChunks(cluster, container, 120);
+            cluster.await(container.deleteSegment(deleted.segmentId()));
+            Writer recreated = writeChunks(cluster, container, 1);
+
+            int crashCount = 0;
+            while (!cluster.findKeys("/segment/" + deleted.segmentId() + "/").isEmpty()) {
+                assertThat(++crashCount).isLessThan(40);
+                container.close();
+                container = cluster.openContainer("node-" + crashCount);
+                cluster.sleepMillis(1500);
+            }
+
+            assertThat(crashCount).isGreaterThan(1);
+            assertThat(cluster.readAll(container, recreated)).isEqualTo("0123456789");
+        });
+    }
+
+    @Test
+    void nothingIsDeletedBeforeItsMarkIsDurable() {
+        runScenario(SMALL_BATCHES, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = writeChunks(cluster, container, 2);
+            cluster.sleepMillis(60_000);
+            cluster.await(container.truncateSegment(writer.segmentId(), 20));
+            cluster.await(container.checkpointNow());
+            CompletableFuture<Void> release = cluster.holdCreates("a", "/journal/");
+
+            cluster.sleepMillis(120_000);
+            assertThat(cluster.findKeys("/segment/")).hasSize(2);
+            release.complete(null);
+            cluster.sleepMillis(60_000);
+            assertThat(cluster.findKeys("/segment/")).isEmpty();
+        });
+    }
+
+    @Test
+    void throttledCollectorBacksOffAndKeepsPartialProgress() {
+        runScenario(SMALL_BATCHES, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = writeChunks(cluster, container, 20);
+            injectDeleteFault(cluster, new StoreFault.Fail(ObjectStoreException.Kind.THROTTLED));
+            long initialCount = cluster.store.getRequestCount(Operation.DELETE);
+            cluster.await(container.deleteSegment(writer.segmentId()));
+
+            cluster.sleepMillis(120_000);
+            assertThat(cluster.store.getRequestCount(Operation.DELETE) - initialCount)
+                    .isBetween(5L, 20L);
+            assertThat(container.getStatus().backlog().gc().oldestGarbageAgeMillis())
+                    .isGreaterThan(60_000);
+
+            injectDeleteFault(cluster, new StoreFault.PartialDelete());
+            cluster.sleepMillis(120_000);
+            assertThat(cluster.findKeys("/segment/")).isEmpty();
+            assertThat(container.getStatus().backlog().gc().garbageChunks()).isZero();
+        });
+    }
+
+    @Test
+    void idleContainerWritesOnlyTheAuditCursor() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = writeChunks(cluster, container, 20);
+            cluster.await(container.truncateSegment(writer.segmentId(), 200));
+            cluster.sleepMillis(120_000);
+            assertThat(cluster.findKeys("/pack/")).isEmpty();
+            assertThat(cluster.findKeys("/log/")).isEmpty();
+            long initialCount = cluster.store.getRequestCount(Operation.CREATE);
+
+            cluster.sleepMillis(120_000);
+            assertThat(cluster.store.getRequestCount(Operation.CREATE)).isEqualTo(initialCount);
+
+            int stepCount = 20;
+            cluster.sleepMillis(
+                    DEFAULT.auditRotationInterval().multipliedBy(stepCount).toMillis());
+            assertThat(cluster.store.getRequestCount(Operation.CREATE) - initialCount)
+                    .isBetween(2L * stepCount, 4L * stepCount);
+        });
+    }
+
+    private static void injectDeleteFault(TestCluster cluster, StoreFault fault) {
+        cluster.store.setFaultInjector(
+                request -> request.operation() == Operation.DELETE ? fault : new StoreFault.None());
+    }
+
+    /** Creates a segment with {@code extentCount} extents of ten bytes. */
+    private static Writer writeChunks(TestCluster cluster, Container container, int extentCount) {
+        Writer writer = cluster.createSegment(container, "truck");
+        for (int sequence = 1; sequence <= extentCount; sequence++) {
+            cluster.append(container, writer.newAppend(sequence, "0123456789"));
+            cluster.await(container.checkpointNow());
+        }
+        return writer;
+    }
+}

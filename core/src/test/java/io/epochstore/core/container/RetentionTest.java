@@ -1,0 +1,149 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.gc.GcSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+    @Test
+    void ageRetentionIsNeverEarlyAndBoundedlyLateAfterCompaction() {
+        runScenario(cluster -> {
+            long maxAgeMillis = 300_000;
+            Container container = cluster.openContainer("a");
+            Writer writer = createSegment(cluster, container, new RetentionPolicy(maxAgeMillis, 0));
+            List<Long> sendTimes = new ArrayList<>();
+            for (int sequence = 1; sequence <= 100; sequence++) {
+                sendTimes.add(cluster.simulation.getTimeMillis());
+                cluster.append(container, writer.newAppend(sequence, "ab"));
+                cluster.sleepMillis(1500);
+            }
+            cluster.await(container.compactNow());
+
+            long startOffset = 0;
+            while (startOffset < 200) {
+                cluster.sleepMillis(300);
+                startOffset = getStartOffset(cluster, container, writer);
+                long cutoffMillis = cluster.simulation.getTimeMillis() - maxAgeMillis;
+                long expiredCount =
+                        sendTimes.stream().filter(time -> time <= cutoffMillis).count();
+                long overdueCount = sendTimes.stream()
+                        .filter(time -> time <= cutoffMillis - 20_000)
+                        .count();
+                assertThat(startOffset).isEven().isBetween(2 * overdueCount, 2 * expiredCount);
+            }
+        });
+    }
+
+    @Test
+    void sizeRetentionKeepsAtLeastTheLimitAndSplitsNoAppend() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = createSegment(cluster, container, new RetentionPolicy(0, 25));
+            for (int sequence = 1; sequence <= 6; sequence++) {
+                cluster.append(container, writer.newAppend(sequence, "0123456789"));
+            }
+            cluster.sleepMillis(60_000);
+
+            assertThat(getStartOffset(cluster, container, writer)).isEqualTo(30);
+        });
+    }
+
+    @Test
+    void clockDisagreementPausesAgeRetention() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = createSegment(cluster, container, new RetentionPolicy(300_000, 0));
+            cluster.append(container, writer.newAppend(1, "data"));
+
+            cluster.store.setClockSkew(Duration.ofDays(1));
+            cluster.sleepMillis(120_000);
+            assertThat(getStartOffset(cluster, container, writer)).isZero();
+            assertThat(container.getStatus().backlog().gc().retentionPaused()).isTrue();
+
+            cluster.store.setClockSkew(Duration.ZERO);
+            assertThat(getStartOffset(cluster, container, writer)).isZero();
+            cluster.sleepMillis(200_000);
+            assertThat(getStartOffset(cluster, container, writer)).isEqualTo(4);
+            assertThat(container.getStatus().backlog().gc().retentionPaused()).isFalse();
+        });
+    }
+
+    @Test
+    void appendCommittedWhileTheStoreClockIsBehindDoesNotExpireEarly() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = createSegment(cluster, container, new RetentionPolicy(300_000, 0));
+            cluster.sleepMillis(600_000);
+            cluster.store.setClockSkew(Duration.ofDays(-1));
+            assertThat(getStartOffset(cluster, container, writer)).isZero();
+            cluster.append(container, writer.newAppend(1, "data"));
+
+            cluster.store.setClockSkew(Duration.ZERO);
+            cluster.sleepMillis(120_000);
+
+            assertThat(getStartOffset(cluster, container, writer)).isZero();
+        });
+    }
+
+    @Test
+    void operatorPausesAndResumesRetention() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = createSegment(cluster, container, new RetentionPolicy(1000, 0));
+            cluster.await(container.setRetentionPaused(true));
+            cluster.append(container, writer.newAppend(1, "data"));
+            cluster.sleepMillis(60_000);
+            assertThat(getStartOffset(cluster, container, writer)).isZero();
+
+            cluster.await(container.setRetentionPaused(false));
+            cluster.sleepMillis(10_000);
+            assertThat(getStartOffset(cluster, container, writer)).isEqualTo(4);
+        });
+    }
+
+    @Test
+    void idleWriterExpiresOnlyAfterItsLastAppendIsTruncated() {
+        GcSettings defaults = GcSettings.DEFAULT;
+        var settings = new GcSettings(
+                defaults.interval(),
+                1,
+                defaults.maxClockSkew(),
+                Duration.ofMinutes(1),
+                defaults.fencedEpochAuditDelays(),
+                defaults.auditRotationInterval());
+        runScenario(ContainerConfig.DEFAULT.withGc(settings), cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer truncated = cluster.createSegment(first, "truck");
+            Writer retained = cluster.openWriter(first, truncated.segmentId(), new UUID(0, 2));
+            cluster.append(first, truncated.newAppend(1, "one"));
+            cluster.append(first, retained.newAppend(1, "two"));
+            cluster.await(first.truncateSegment(truncated.segmentId(), 5));
+            cluster.sleepMillis(180_000);
+
+            Container second = cluster.openContainer("b");
+            cluster.assertFailure(
+                    ErrorCode.WRITER_NOT_FOUND, cluster.startAppend(second, truncated.newAppend(1, "one")));
+            assertThat(cluster.append(second, retained.newAppend(1, "two"))).isEqualTo(3);
+        });
+    }
+
+    private static Writer createSegment(TestCluster cluster, Container container, RetentionPolicy retention) {
+        Writer writer = cluster.createSegment(container, "truck");
+        cluster.await(container.setRetention(writer.segmentId(), retention));
+        return writer;
+    }
+
+    private static long getStartOffset(TestCluster cluster, Container container, Writer writer) {
+        return cluster.await(container.getSegmentInfo(writer.segmentId())).startOffset();
+    }
+}
