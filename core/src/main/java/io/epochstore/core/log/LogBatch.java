@@ -17,7 +17,6 @@ public final class LogBatch {
     private record Group(List<LogOperation> operations, List<ByteBuf> payloads) {}
 
     private final NavigableMap<Long, Group> groupsBySegment = new TreeMap<>();
-    private int operationCount;
     private int payloadBytes;
 
     /** Adds an operation that has no payload. */
@@ -42,11 +41,7 @@ public final class LogBatch {
     }
 
     public boolean isEmpty() {
-        return operationCount == 0;
-    }
-
-    public int getOperationCount() {
-        return operationCount;
+        return groupsBySegment.isEmpty();
     }
 
     public int getPayloadBytes() {
@@ -78,7 +73,6 @@ public final class LogBatch {
         Group group = groupsBySegment.computeIfAbsent(
                 operation.segmentId(), _ -> new Group(new ArrayList<>(), new ArrayList<>()));
         group.operations().add(operation);
-        operationCount++;
         return group;
     }
 }

@@ -37,11 +37,6 @@ public final class LogReader {
         return readVerified(header, 0, header.sizeBytes(), header.segments()).map(bytes -> new LogChunk(header, bytes));
     }
 
-    /** Reads all payloads of {@code segment}, or returns empty if the chunk is absent. The caller releases the result. */
-    public Optional<ByteBuf> readPayload(LogHeader header, SegmentOperations segment) {
-        return readPayload(header, segment, segment.startOffset(), segment.payloadLength());
-    }
-
     /**
      * Reads {@code length} bytes from the segment offset {@code offset}, or returns empty if the chunk is absent. The
      * GET covers whole appends, since those are what has checksums. The caller releases the result.

@@ -3,7 +3,6 @@ package io.epochstore.core.takeover;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.BinaryReader;
 import io.epochstore.core.layout.BinaryWriter;
-import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Envelope;
@@ -53,11 +52,6 @@ public record EpochRecord(
         return List.of(
                 new JournalKey(snapshot.containerId(), previousEpoch, previousJournalEnd),
                 new LogKey(snapshot.containerId(), previousEpoch, previousLogEnd));
-    }
-
-    /** Returns whether {@code key} is one of {@link #getPermanentSeals()}. */
-    public boolean isPermanentSeal(ChunkKey key) {
-        return getPermanentSeals().contains(key);
     }
 
     /**

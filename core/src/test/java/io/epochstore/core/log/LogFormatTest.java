@@ -106,7 +106,7 @@ class LogFormatTest {
     void sealInACollectedSlotReadsAsAbsent() {
         LogHeader header = readHeader(openReader(encodeTwoAppends()));
         assertThat(openReader(Envelope.encodeSeal(CLUSTER_ID, KEY))
-                        .readPayload(header, header.segments().getLast()))
+                        .readPayload(header, header.segments().getLast(), 0, 20))
                 .isEmpty();
     }
 
