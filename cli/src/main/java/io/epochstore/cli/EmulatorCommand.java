@@ -40,6 +40,13 @@ final class EmulatorCommand implements Callable<Integer> {
             description = "Memory for objects and uploads; by default 75%% of physical memory.")
     private @Nullable Long memoryLimitMegabytes;
 
+    /**
+     * PUTs into resident memory are about four times as fast. Off by default because it delays start-up and occupies the
+     * memory; use it when the store grows by more than 1 GB/s. See journal/emulator.md.
+     */
+    @Option(names = "--preallocate-mb", description = "Memory to make resident before reporting ready.")
+    private long preallocatedMegabytes;
+
     @Option(names = "--profile", description = "Latency profile: ${COMPLETION-CANDIDATES}.")
     private LatencyProfile profile = LatencyProfile.NONE;
 
@@ -66,6 +73,7 @@ final class EmulatorCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         try (Emulator emulator = Emulator.start(createOptions())) {
+            emulator.preallocateMemory(LongMath.saturatedMultiply(preallocatedMegabytes, BYTES_PER_MB));
             System.out.println("ready " + emulator.getEndpoint().getAuthority());
             // Every answered write is already durable, so termination needs no shutdown hook.
             Thread.currentThread().join();

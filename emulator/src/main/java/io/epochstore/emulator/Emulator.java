@@ -61,6 +61,11 @@ public final class Emulator implements AutoCloseable {
         return control;
     }
 
+    /** Makes {@code sizeBytes} of memory resident now, so that later uploads do not wait for page faults. Blocks. */
+    public void preallocateMemory(long sizeBytes) throws IOException {
+        storage.preallocateMemory(sizeBytes);
+    }
+
     /** Stops the server. Requests that are held or in progress are abandoned. */
     @Override
     public void close() {

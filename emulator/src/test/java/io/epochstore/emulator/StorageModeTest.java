@@ -65,6 +65,8 @@ class StorageModeTest {
                 new EmulatorFixture(EmulatorOptions.inMemory().withMemoryLimitBytes(1_000_000))) {
             EmulatorStatistics before = fixture.control.getStatistics();
             fixture.putObject("first", content);
+            fixture.emulator.preallocateMemory(500_000);
+            assertThat(fixture.getObject("first").body()).isEqualTo(content);
             for (int round = 0; round < 5; round++) {
                 assertThat(fixture.putObject("first", content)).isEqualTo(412);
                 assertThat(fixture.putObject("second", content)).isEqualTo(200);

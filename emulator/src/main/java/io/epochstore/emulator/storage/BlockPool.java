@@ -1,7 +1,10 @@
 package io.epochstore.emulator.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -44,6 +47,23 @@ final class BlockPool {
         for (int index = blockCount - 1; index >= 0; index--) {
             freeBlocks[freeBlockCount++] = blocks[index];
         }
+    }
+
+    /** Grows the pool until {@code sizeBytes} are free and resident. */
+    void preallocateMemory(long sizeBytes) throws StorageFullException {
+        long capacityBytes = (long) capacityBlocks * BLOCK_BYTES;
+        checkArgument(
+                sizeBytes >= 0 && sizeBytes / BLOCK_BYTES <= capacityBlocks,
+                "cannot preallocate %s bytes with a memory limit of %s bytes",
+                sizeBytes,
+                capacityBytes);
+        int[] blocks = new int[(int) (sizeBytes / BLOCK_BYTES)];
+        allocateBlocks(blocks, 0, blocks.length);
+        byte[] zeros = new byte[BLOCK_BYTES];
+        Arrays.stream(blocks)
+                .parallel()
+                .forEach(block -> sliceBlock(block, 0, BLOCK_BYTES).put(zeros));
+        releaseBlocks(blocks, blocks.length);
     }
 
     /** Returns a view of part of a block that the caller has allocated. */

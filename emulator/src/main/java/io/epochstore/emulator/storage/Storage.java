@@ -102,6 +102,10 @@ public final class Storage implements Closeable {
         return new ContentBuffer(pool);
     }
 
+    public void preallocateMemory(long sizeBytes) throws StorageFullException {
+        pool.preallocateMemory(sizeBytes);
+    }
+
     public Usage getUsage() {
         return buckets.values().stream().map(Bucket::getUsage).reduce(new Usage(0, 0, 0), Usage::add);
     }

@@ -1,0 +1,36 @@
+# The emulator
+
+## Memory
+
+A benchmark stores tens of gigabytes at several GB/s, and the emulator must not be its limit. Objects are lists of
+16 KiB blocks from native slabs with huge pages, and freed blocks are reused first. Netty's pooled allocator was rejected
+without a measurement: it needs a JVM flag for its size, and it frees empty chunks, whose pages must then be faulted in again.
+
+8 MB PUTs on 32 connections, on a shared 32-core machine:
+
+| Volume | New memory | Reused memory |
+|---|---|---|
+| 12 GB | 2.36 GB/s | 12.28, 12.06, 10.28 GB/s |
+| 60 GB | 2.12 GB/s | 9.07 GB/s |
+
+Wrong guess: huge pages would make the first touch cheap enough. With 98% of the resident set in huge pages, it still
+costs a factor of four. `--preallocate-mb` therefore touches the memory before the load starts.
+
+## Latency
+
+Each request runs on its own virtual thread, which sleeps until the modelled times. With `s3-standard`, 10,000 requests of
+512 KiB on 200 connections had p50 / p99 of 71.7 / 163.6 ms for PUT and 33.7 / 93.9 ms for GET. The formula gives
+70.8 / 159.5 and 31.8 / 89.0 ms.
+
+## Bug: connections closed after `Expect: 100-continue`
+
+About one small PUT in 300 lost its connection. The request's thread wrote the response and then, separately, Netty's
+end-of-response marker. A client could send its next request in between; the encoder, still inside the previous response,
+refused the 100 Continue. The message with the last byte now ends the response. A first regression test through the
+AWS SDK passed on the defective code, and was replaced by a raw socket loop that fails on it.
+
+## History content
+
+Every ranged read of a chunk also reads its checksum table, which for pseudo-random content would cost a pass over 64 MB.
+Each 64 KiB block is instead one of 16,384 windows into a random array, with precomputed checksums. The cost is that a
+block from the wrong offset passes the checker with probability 1 in 16,384.
