@@ -9,16 +9,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owner of one container, as far as the client knows.
  *
- * <p>A serving route is superseded only by one with a higher epoch. A redirect to a node that has yet to claim its
+ * <p>A serving route is superseded only by one with a higher epoch. A route to a node that has yet to claim its
  * epoch is tentative: the takeover may fail, so a failure at that node restores the last serving route.
  */
 final class ContainerRoute extends Destination {
     private @Nullable Route servingRoute;
 
-    /** Adopts {@code route} if it is a serving route that is newer than the known one. */
+    /** Adopts {@code route} if it is newer than the last serving route. */
     void offerRoute(Route route) {
-        if (route.getServing() && isNewer(route)) {
-            servingRoute = route;
+        if (isNewer(route)) {
+            servingRoute = route.getServing() ? route : servingRoute;
             publishAddress(route.getAddress());
         }
     }

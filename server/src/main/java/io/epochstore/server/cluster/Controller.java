@@ -112,8 +112,17 @@ final class Controller {
             if (member == entry.getOwner()) {
                 entry.setEpoch(report.getPosition().getEpoch()).setServing(true);
             }
-        } else if (report.getState() == HostedContainer.State.FAILED && member == entry.getTarget()) {
+        } else if (report.getState() == HostedContainer.State.FAILED) {
+            applyOpenFailure(entry, member);
+        }
+    }
+
+    private static void applyOpenFailure(ContainerEntry.Builder entry, long member) {
+        if (member == entry.getTarget() && entry.getServing()) {
             entry.clearTarget();
+        } else if (member == entry.getTarget() || (member == entry.getOwner() && entry.getServing())) {
+            // Nobody can serve it. The handoff still completes, so that a corrupt container does not block a drain.
+            setOwner(entry, member);
         }
     }
 

@@ -113,7 +113,8 @@ final class ContainerSupervisor {
     CompletableFuture<TakeoverHint> handOff(Member target) {
         getTenure()
                 .flatMap(Tenure::getServingStatus)
-                .ifPresent(status -> context.routingTable().mergeRoute(containerId, target, status.epoch() + 1, false));
+                .ifPresent(
+                        status -> context.routingTable().setHandoffRedirect(containerId, target, status.epoch() + 1));
         return sealInstance();
     }
 
@@ -221,11 +222,7 @@ final class ContainerSupervisor {
         }
         Termination termination = scheduler.await(container.getTermination());
         tenure = null;
-        if (termination.reason() == Termination.Reason.FAILED && openFailure == null) {
-            LOG.error("Container {} failed", containerId, termination.cause());
-        } else {
-            LOG.info("Container {} stopped: {}", containerId, termination.reason());
-        }
+        LOG.info("Container {} stopped: {}", containerId, termination.reason());
         listener.onStateChange();
         return termination;
     }
@@ -241,7 +238,7 @@ final class ContainerSupervisor {
         ContainerStatus status = scheduler.await(container.open(hint));
         long durationMillis = stopwatch.elapsed().toMillis();
         openFailure = null;
-        context.routingTable().mergeRoute(containerId, context.self(), status.epoch(), true);
+        context.routingTable().mergeServingRoute(containerId, context.self(), status.epoch());
         listener.onTakeover(TakeoverReport.newBuilder()
                 .setContainerId(containerId)
                 .setEpoch(status.epoch())
@@ -290,7 +287,7 @@ final class ContainerSupervisor {
     }
 
     private void recordOpenFailure(Throwable cause) {
-        LOG.error("Container {} failed to open", containerId, cause);
+        LOG.error("Container {} failed to open: {}", containerId, cause.toString());
         openFailure = new RequestException(
                 cause instanceof CorruptObjectException ? ErrorReason.DATA_CORRUPTED : ErrorReason.INTERNAL,
                 "container " + containerId + " failed to open: " + cause.getMessage());

@@ -11,12 +11,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** The newest route of each container that this node knows, from the assignment and from its own events. Thread-safe. */
 public final class RoutingTable {
     private final Map<Integer, Route> routes = new ConcurrentSkipListMap<>();
+    private final Map<Integer, Route> handoffRedirects = new ConcurrentHashMap<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
     /** Runs {@code listener}, which must not block, after each change. */
@@ -25,7 +28,9 @@ public final class RoutingTable {
     }
 
     public Optional<Route> findRoute(int containerId) {
-        return Optional.ofNullable(routes.get(containerId));
+        return Stream.of(handoffRedirects, routes)
+                .flatMap(source -> Stream.ofNullable(source.get(containerId)))
+                .reduce(RoutingTable::selectNewer);
     }
 
     /** Returns a copy of the known routes, by ascending container id. */
@@ -40,28 +45,34 @@ public final class RoutingTable {
             ContainerEntry entry = assignment.getContainers(containerId);
             MemberEntry owner = members.get(entry.getOwner());
             if (owner != null) {
-                putIfNewer(containerId, owner.getMember(), entry.getEpoch(), entry.getServing());
+                Route route = createRoute(containerId, owner.getMember(), entry.getEpoch(), entry.getServing());
+                routes.merge(containerId, route, RoutingTable::selectNewer);
             }
         }
         listeners.forEach(Runnable::run);
     }
 
-    void mergeRoute(int containerId, Member owner, long epoch, boolean serving) {
-        putIfNewer(containerId, owner, epoch, serving);
+    void mergeServingRoute(int containerId, Member owner, long epoch) {
+        routes.merge(containerId, createRoute(containerId, owner, epoch, true), RoutingTable::selectNewer);
         listeners.forEach(Runnable::run);
     }
 
-    private void putIfNewer(int containerId, Member owner, long epoch, boolean serving) {
-        Route route = Route.newBuilder()
+    /** Redirects refused requests to {@code target}. Watches omit it: accepted requests must finish on this node. */
+    void setHandoffRedirect(int containerId, Member target, long epoch) {
+        handoffRedirects.put(containerId, createRoute(containerId, target, epoch, false));
+    }
+
+    private static Route createRoute(int containerId, Member owner, long epoch, boolean serving) {
+        return Route.newBuilder()
                 .setContainerId(containerId)
                 .setEpoch(epoch)
                 .setServing(serving)
                 .setNodeId(owner.getNodeId())
                 .setAddress(owner.getClientAddress())
                 .build();
-        routes.merge(
-                containerId,
-                route,
-                (known, offered) -> Routing.VERSION_ORDER.compare(offered, known) >= 0 ? offered : known);
+    }
+
+    private static Route selectNewer(Route known, Route offered) {
+        return Routing.VERSION_ORDER.compare(offered, known) >= 0 ? offered : known;
     }
 }

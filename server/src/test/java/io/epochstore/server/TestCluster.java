@@ -1,0 +1,193 @@
+package io.epochstore.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.ListPage;
+import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.GetClusterStatusResponse;
+import io.epochstore.protocol.v1.NodeReport;
+import io.epochstore.protocol.v1.Route;
+import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
+import io.epochstore.simulator.InMemoryObjectStore;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Nodes, ZooKeeper and a client in this JVM, on loopback sockets and an in-memory store. */
+final class TestCluster implements AutoCloseable {
+    static final int CONTAINER_COUNT = 6;
+    private static final Duration TIMEOUT = Duration.ofSeconds(45);
+
+    private final InMemoryObjectStore store = new InMemoryObjectStore(System::currentTimeMillis);
+    private final ClusterRecord clusterRecord =
+            ClusterRecord.format(List.of(store), List.of("test"), CONTAINER_COUNT, new Random());
+    private final Map<String, Node> nodes = new TreeMap<>();
+    private final Set<String> nodesWithoutStore = ConcurrentHashMap.newKeySet();
+    private final Set<String> corruptKeys = ConcurrentHashMap.newKeySet();
+    private final Path directory;
+    private final EpochstoreClient client;
+    private EmbeddedZooKeeper zooKeeper;
+
+    TestCluster(Path directory, int nodeCount) throws IOException {
+        this.directory = directory;
+        this.zooKeeper = startZooKeeper(HostAndPort.fromParts("127.0.0.1", 0));
+        IntStream.range(0, nodeCount).forEach(index -> startNode("node-" + index));
+        this.client = EpochstoreClient.connect(
+                nodes.values().stream().map(Node::getAddress).toArray(String[]::new));
+        waitUntil(
+                "every node serves a container",
+                () -> getTopology().getRoutesList().stream().allMatch(Route::getServing)
+                        && getTopology().getRoutesList().stream()
+                                        .map(Route::getNodeId)
+                                        .distinct()
+                                        .count()
+                                == nodeCount);
+    }
+
+    static void waitUntil(String description, BooleanSupplier condition) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (!condition.getAsBoolean()) {
+            assertThat(stopwatch.elapsed()).as("time until %s", description).isLessThan(TIMEOUT);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        }
+    }
+
+    EpochstoreClient getClient() {
+        return client;
+    }
+
+    /** Returns the mutable set of keys whose reads return zeros. */
+    Set<String> getCorruptKeys() {
+        return corruptKeys;
+    }
+
+    Node getNode(String nodeId) {
+        return nodes.get(nodeId);
+    }
+
+    GetClusterStatusResponse getTopology() {
+        return client.getAdmin().getTopology().join();
+    }
+
+    NodeReport getNodeReport(String nodeId) {
+        return client.getAdmin().getNodeStatus(getNode(nodeId).getAddress()).join();
+    }
+
+    /** Creates a segment in {@code containerId} and returns its id. */
+    long createSegment(int containerId) {
+        String name = Stream.generate(() -> UUID.randomUUID().toString())
+                .filter(candidate -> Routing.getContainerOfName(candidate, CONTAINER_COUNT) == containerId)
+                .findFirst()
+                .orElseThrow();
+        return client.createSegment(name).join().segmentId();
+    }
+
+    void startNode(String nodeId) {
+        var config = new NodeConfig(
+                nodeId,
+                zooKeeper.getAddress().toString(),
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+                null,
+                null,
+                2,
+                ContainerConfig.DEFAULT);
+        nodes.put(nodeId, Node.start(config, clusterRecord, new NodeStore(nodeId), ByteBufAllocator.DEFAULT));
+    }
+
+    void isolateFromStore(String nodeId) {
+        nodesWithoutStore.add(nodeId);
+    }
+
+    void stopZooKeeper() {
+        zooKeeper.close();
+    }
+
+    void restartZooKeeperEmpty() throws IOException {
+        zooKeeper = startZooKeeper(zooKeeper.getAddress());
+    }
+
+    @Override
+    public void close() {
+        client.abort();
+        nodes.values().parallelStream().forEach(Node::close);
+        zooKeeper.close();
+    }
+
+    private EmbeddedZooKeeper startZooKeeper(HostAndPort address) throws IOException {
+        return EmbeddedZooKeeper.start(
+                address, Files.createTempDirectory(directory, "zookeeper"), EmbeddedZooKeeper.Ensemble.STANDALONE);
+    }
+
+    /** One node's connection to the store. */
+    private final class NodeStore implements ObjectStore {
+        private final String nodeId;
+
+        NodeStore(String nodeId) {
+            this.nodeId = nodeId;
+        }
+
+        @Override
+        public CreateResult create(String key, ByteBuf content) {
+            return connectToStore().create(key, content);
+        }
+
+        @Override
+        public Optional<ObjectContent> read(String key, ByteRange range) {
+            return corruptKeys.contains(key)
+                    ? Optional.of(new ObjectContent(Unpooled.wrappedBuffer(new byte[64]), 64))
+                    : connectToStore().read(key, range);
+        }
+
+        @Override
+        public DeleteResult delete(List<String> keys) {
+            return connectToStore().delete(keys);
+        }
+
+        @Override
+        public ListPage list(String prefix, String cursor) {
+            return connectToStore().list(prefix, cursor);
+        }
+
+        @Override
+        public OptionalLong estimateTimeMillis() {
+            return store.estimateTimeMillis();
+        }
+
+        private ObjectStore connectToStore() {
+            if (nodesWithoutStore.contains(nodeId)) {
+                throw new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, nodeId + " is isolated");
+            }
+            return store;
+        }
+    }
+}
