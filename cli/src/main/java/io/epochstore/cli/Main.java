@@ -3,6 +3,7 @@ package io.epochstore.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochstore.cli.bench.BenchCommand;
+import io.epochstore.cli.bench.DemoCommand;
 import io.epochstore.cli.client.ClusterCommands;
 import io.epochstore.cli.client.ContainerCommands;
 import io.epochstore.cli.client.SegmentCommands;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
             ZooKeeperCommand.class,
             FsckCommand.class,
             DevCommand.class,
+            DemoCommand.class,
             BenchCommand.class,
             SegmentCommands.class,
             ContainerCommands.class,

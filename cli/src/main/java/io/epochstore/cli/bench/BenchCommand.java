@@ -1,13 +1,10 @@
 package io.epochstore.cli.bench;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.epochstore.harness.benchmark.LocalBenchmark;
 import io.epochstore.harness.report.Report;
 import io.epochstore.harness.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -59,21 +56,11 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         Workload workload = workloadOptions.parseWorkload();
         PrintWriter errors = command.commandLine().getErr();
-        Path directory = logDirectory == null
-                ? Files.createTempDirectory("epochstore-bench-")
-                : Files.createTempDirectory(Files.createDirectories(logDirectory), "run-");
-        boolean keepLogs = true;
-        try {
-            LocalBenchmark benchmark = new LocalBenchmark(workload, directory, new ProgressPrinter(errors));
+        try (var directory = new RunDirectory(logDirectory, errors)) {
+            LocalBenchmark benchmark = new LocalBenchmark(workload, directory.getPath(), new ProgressPrinter(errors));
             Report report = storeUri == null ? benchmark.runOnEmulator() : benchmark.runOnStore(storeUri);
-            keepLogs = logDirectory != null || report.violationCount() > 0;
+            directory.recordResult(report);
             return reportOptions.publishReport(report);
-        } finally {
-            if (keepLogs && !MoreFiles.listFiles(directory).isEmpty()) {
-                errors.println("The logs are in " + directory);
-            } else {
-                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
         }
     }
 }
