@@ -45,7 +45,7 @@ final class Publication implements Transaction {
     }
 
     private LogKey getLogStart() {
-        JournalState journal = journal();
+        JournalState journal = versions.getCurrent().journal();
         return journal.inheritedLog().stream()
                 .flatMap(range -> range.streamKeys(journal.containerId()))
                 .findFirst()
@@ -63,11 +63,6 @@ final class Publication implements Transaction {
     @Override
     public MetadataBatch rows() {
         return rows;
-    }
-
-    @Override
-    public JournalState journal() {
-        return versions.getCurrent().journal();
     }
 
     @Override

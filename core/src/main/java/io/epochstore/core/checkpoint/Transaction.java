@@ -1,6 +1,5 @@
 package io.epochstore.core.checkpoint;
 
-import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.metadata.MetadataBatch;
 
@@ -12,9 +11,6 @@ import io.epochstore.core.metadata.MetadataBatch;
 public interface Transaction {
     /** Returns the durable rows, overlaid with all changes that will be published together with this transaction. */
     MetadataBatch rows();
-
-    /** Returns the latest durable journal version. */
-    JournalState journal();
 
     /** Resolves the intent of a chunk that {@link #rows()} now references or marks. */
     void publishIntent(ChunkKey key);

@@ -51,10 +51,10 @@ final class AppendMemory {
             return false;
         }
         takeDueListeners().forEach(Runnable::run);
-        return logBytes * getListenerCount() >= Math.max(freeBytes, capacityBytes / MIN_FREE_DIVISOR);
+        return logBytes * getServedContainerCount() >= Math.max(freeBytes, capacityBytes / MIN_FREE_DIVISOR);
     }
 
-    private synchronized int getListenerCount() {
+    synchronized int getServedContainerCount() {
         return listeners.size();
     }
 

@@ -89,7 +89,9 @@ final class ContainerLifecycle {
         this.node = node;
         this.containerId = containerId;
         executor = new GuardedExecutor(node.environment().scheduler().newSerialExecutor(), this::terminateAfterFailure);
-        account = new MemoryAccount(node.appendMemory().getBudget());
+        account = new MemoryAccount(
+                node.appendMemory().getBudget(),
+                () -> owner == null || node.appendMemory().getServedContainerCount() > 1);
         nextScope = new EpochScope(node, containerId);
         refusal = new ContainerException(
                 ErrorCode.NOT_OWNER, "node " + node.nodeId() + " has ended its epoch of container " + containerId);

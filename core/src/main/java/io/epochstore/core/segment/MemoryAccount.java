@@ -3,32 +3,40 @@ package io.epochstore.core.segment;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.MemoryBudget;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * One container's part of the node's append budget. Thread-safe.
  *
- * <p>A container may hold three quarters of the budget, so that one whose writes are stalled cannot stop the others.
+ * <p>A container that shares its node may hold three quarters of the budget, so that one whose writes are stalled
+ * cannot stop the others.
  * The budget may be overdrawn by a quarter, for the requests that are in transit when the node starts to slow writers.
  */
 public final class MemoryAccount {
-    /** The charge for an operation besides its payload. It approximates the heap size and bounds the encoded size. */
-    static final int OPERATION_BYTES = 128;
+    /**
+     * The charge for an operation besides its payload. It is several times the operation's heap size, because the budget
+     * is sized for direct memory: a budget full of one-byte appends must still fit in the smaller heap.
+     */
+    static final int OPERATION_BYTES = 768;
 
     /** The charge for an operation that may contain a segment name. */
     static final int NAMED_OPERATION_BYTES = OPERATION_BYTES + Limits.MAX_NAME_BYTES;
 
     private final MemoryBudget budget;
+    private final BooleanSupplier sharesNode;
     private final AtomicLong chargedBytes = new AtomicLong();
 
-    public MemoryAccount(MemoryBudget budget) {
+    public MemoryAccount(MemoryBudget budget, BooleanSupplier sharesNode) {
+        this.sharesNode = sharesNode;
         this.budget = budget;
     }
 
     boolean tryCharge(long bytes) {
         long quarterBytes = budget.getCapacityBytes() / 4;
         long previousBytes = chargedBytes.getAndAdd(bytes);
-        if ((previousBytes == 0 || previousBytes + bytes <= 3 * quarterBytes)
-                && budget.tryAcquire(bytes, quarterBytes)) {
+        boolean withinShare =
+                previousBytes == 0 || previousBytes + bytes <= 3 * quarterBytes || !sharesNode.getAsBoolean();
+        if (withinShare && budget.tryAcquire(bytes, quarterBytes)) {
             return true;
         }
         chargedBytes.addAndGet(-bytes);

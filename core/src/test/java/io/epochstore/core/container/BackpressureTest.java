@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class BackpressureTest {
     private static final String PAYLOAD = "x".repeat(10_000);
     private static final ContainerConfig SMALL_BUDGET =
-            ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(100_000));
+            ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(104_000));
 
     @Test
     void liveLogStaysWithinItsBoundsWhileCheckpointsStall() {
@@ -67,14 +67,14 @@ class BackpressureTest {
     @Test
     void stalledContainerIsRefusedWhileOthersOnItsNodeProceed() {
         runScenario(SMALL_BUDGET, cluster -> {
+            Container healthy = cluster.createContainer("a", 0);
+            cluster.await(healthy.open(TakeoverHint.NONE));
             Container stalled = cluster.openContainer("a");
             Writer writer = cluster.createSegment(stalled, "truck");
             CompletableFuture<Void> release = cluster.holdCreates("a", "c" + TestCluster.CONTAINER_ID + "/");
             List<CompletableFuture<Long>> results = startAppends(cluster, stalled, writer, 8);
             cluster.assertFailure(ErrorCode.OVERLOADED, results.getLast());
 
-            Container healthy = cluster.createContainer("a", 0);
-            cluster.await(healthy.open(TakeoverHint.NONE));
             assertThat(cluster.append(
                             healthy, cluster.createSegment(healthy, "other").newAppend(1, PAYLOAD)))
                     .isZero();
@@ -83,6 +83,18 @@ class BackpressureTest {
             cluster.sleepMillis(3000);
             cluster.assertFailure(ErrorCode.SEQUENCE_GAP, cluster.startAppend(stalled, writer.newAppend(9, PAYLOAD)));
             assertThat(cluster.append(stalled, writer.newAppend(8, PAYLOAD))).isEqualTo(70_000);
+        });
+    }
+
+    @Test
+    void onlyContainerOfNodeIsRefusedOnlyAboveOverdraft() {
+        runScenario(SMALL_BUDGET, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.await(container.checkpointNow());
+            List<CompletableFuture<Long>> results = startAppends(cluster, container, writer, 13);
+            cluster.assertFailure(ErrorCode.OVERLOADED, results.get(12));
+            assertThat(cluster.await(results.get(11))).isEqualTo(110_000);
         });
     }
 

@@ -27,6 +27,8 @@ class LifecycleTest {
         runScenario(cluster -> {
             Container zombie = cluster.openContainer("a");
             Writer writer = cluster.createSegment(zombie, "truck");
+            // Once background work is idle, the append is the first write that meets a seal.
+            cluster.sleepMillis(5000);
             Container successor = cluster.openContainer("b");
 
             cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(zombie, writer.newAppend(1, "stale")));
