@@ -14,7 +14,8 @@ without a measurement: it needs a JVM flag for its size, and it frees empty chun
 | 60 GB | 2.12 GB/s | 9.07 GB/s |
 
 Wrong guess: huge pages would make the first touch cheap enough. With 98% of the resident set in huge pages, it still
-costs a factor of four. `--preallocate-mb` therefore touches the memory before the load starts.
+costs a factor of four. `--preallocate-mb` therefore touches the memory before the load starts: the first
+12 GB then ran at 6.85 GB/s, at a load average of 65, after a start-up of 3 s.
 
 ## Latency
 

@@ -41,7 +41,7 @@ final class EmulatorCommand implements Callable<Integer> {
     private @Nullable Long memoryLimitMegabytes;
 
     /**
-     * PUTs into resident memory are about four times as fast. Off by default because it delays start-up and occupies the
+     * PUTs into resident memory are about three times as fast. Off by default because it delays start-up and occupies the
      * memory; use it when the store grows by more than 1 GB/s. See journal/emulator.md.
      */
     @Option(names = "--preallocate-mb", description = "Memory to make resident before reporting ready.")
