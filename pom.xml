@@ -290,6 +290,10 @@
               <fork>true</fork>
               <failOnWarning>true</failOnWarning>
               <compilerArgs>
+                <!-- Each forked compiler runs for seconds, too short for the optimizing JIT to pay. -->
+                <arg>-J-XX:TieredStopAtLevel=1</arg>
+                <arg>-J-XX:+UseSerialGC</arg>
+                <arg>-J-XX:ReservedCodeCacheSize=128m</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
