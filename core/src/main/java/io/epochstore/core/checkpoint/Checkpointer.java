@@ -95,7 +95,8 @@ public final class Checkpointer implements AutoCloseable {
             timer.cancel();
             List<LiveChunk> log = takePrefix();
             unpublishedCount++;
-            uploads.addLast(context.getScheduler().fork("checkpoint", () -> uploader.upload(log)));
+            uploads.addLast(context.getScheduler()
+                    .fork("checkpoint", () -> context.runWithPinnedInputs(() -> uploader.upload(log))));
             context.executeAfter(uploads.getLast(), _ -> publishUploaded());
         }
         if (!unstarted.isEmpty()) {

@@ -129,6 +129,13 @@ public final class Publisher implements AutoCloseable {
     }
 
     private void publish(Batch batch, @Nullable MergeResult merge) {
+        versions.commitEdits(context.runWithPinnedInputs(() -> prepareEdits(batch, merge)));
+        if (merge != null) {
+            tableStore.evictChunks(merge.inputs());
+        }
+    }
+
+    private List<JournalEdit> prepareEdits(Batch batch, @Nullable MergeResult merge) {
         var publication = new Publication(versions);
         if (merge != null) {
             publication.addEdits(merge.edits());
@@ -140,10 +147,7 @@ public final class Publisher implements AutoCloseable {
         if (!publication.rows().isEmpty()) {
             publication.addEdits(flushRows(publication.rows()));
         }
-        versions.commitEdits(publication.getEdits());
-        if (merge != null) {
-            tableStore.evictChunks(merge.inputs());
-        }
+        return publication.getEdits();
     }
 
     private List<JournalEdit> flushRows(MetadataBatch rows) {
@@ -171,7 +175,7 @@ public final class Publisher implements AutoCloseable {
                 .limit(plan.maxOutputCount())
                 .toList();
         versions.commitIntents(keys);
-        List<TableChunkDescriptor> outputs = tableStore.merge(plan, keys);
+        List<TableChunkDescriptor> outputs = context.runWithPinnedInputs(() -> tableStore.merge(plan, keys));
         List<JournalEdit> edits = new ArrayList<>();
         edits.add(new JournalEdit.ReplaceTables(plan.getInputKeys(), outputs));
         keys.subList(outputs.size(), keys.size()).forEach(unused -> edits.add(new JournalEdit.AbandonIntent(unused)));

@@ -99,7 +99,11 @@ final class EpochOwner implements CommitListener {
     }
 
     CompletableFuture<Void> startMaintenance(Consumer<BackgroundWork> action) {
-        return context.translateFailures(context.getScheduler().forkAction("admin", () -> action.accept(background)));
+        return context.translateFailures(context.getScheduler().forkAction("admin", () -> {
+            action.accept(background);
+            // A fenced owner finds nothing to do, which says nothing about its successor's backlog.
+            context.throwIfSuperseded();
+        }));
     }
 
     TailRegistry getTails() {

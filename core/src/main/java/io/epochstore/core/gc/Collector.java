@@ -117,10 +117,14 @@ final class Collector {
             nextSequence = 0;
             return BatchResult.EMPTY;
         }
+        // Recording a batch itself adds journal records and table chunks, which a small limit would never catch up
+        // with.
+        int maxJournalKeys = Math.max(settings.batchSize(), ObjectStore.MAX_DELETE_KEYS);
         DeletionBatch batch = context.host()
-                .readDurable(version -> DeletionBatch.readMarks(version, nextSequence, settings.batchSize()));
+                .readDurable(version ->
+                        DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, settings.batchSize()));
         boolean hasMoreRows = batch.rows().size() == settings.batchSize();
-        boolean full = hasMoreRows || batch.journalKeys().size() == settings.batchSize();
+        boolean full = hasMoreRows || batch.journalKeys().size() == maxJournalKeys;
 
         Set<String> deletedKeys = new HashSet<>();
         Optional<ObjectStoreException> failure = deleteKeys(batch.formatKeys(), deletedKeys);

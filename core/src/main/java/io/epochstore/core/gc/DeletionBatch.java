@@ -18,14 +18,14 @@ import java.util.stream.Stream;
  * @param rows chunks that the tables mark
  */
 record DeletionBatch(List<ChunkKey> journalKeys, List<GarbageRow> rows) {
-    /** Reads up to {@code maxCount} marks of each kind; those in the tables from {@code firstSequence} on. Blocks. */
-    static DeletionBatch readMarks(DurableVersion version, long firstSequence, int maxCount) {
+    /** Reads the journal's oldest marks, and those in the tables from {@code firstSequence} on. Blocks. */
+    static DeletionBatch readMarks(DurableVersion version, int maxJournalKeys, long firstSequence, int maxRows) {
         return new DeletionBatch(
                 version.journal().garbage().stream()
                         .flatMap(GarbageRange::streamKeys)
-                        .limit(maxCount)
+                        .limit(maxJournalKeys)
                         .toList(),
-                version.metadata().scanGarbage(firstSequence).limit(maxCount).toList());
+                version.metadata().scanGarbage(firstSequence).limit(maxRows).toList());
     }
 
     boolean isEmpty() {

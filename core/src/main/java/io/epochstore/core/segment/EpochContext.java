@@ -81,6 +81,18 @@ public record EpochContext(
         }
     }
 
+    /** Runs the blocking {@code task}, whose inputs only a successor can collect, and reports that case as fencing. */
+    public <T> T runWithPinnedInputs(Supplier<T> task) {
+        try {
+            return task.get();
+        } catch (CorruptObjectException failure) {
+            if (failure.isMissing()) {
+                throwIfSuperseded();
+            }
+            throw failure;
+        }
+    }
+
     /** Returns {@code future} with its failure passed through {@link #translateFailure}. */
     public <T> CompletableFuture<T> translateFailures(CompletableFuture<T> future) {
         var translated = new CompletableFuture<T>();

@@ -1,0 +1,26 @@
+package io.epochstore.core.simulation;
+
+import io.epochstore.core.fsck.FsckReport;
+import io.epochstore.core.simulation.History.DataRemained;
+import io.epochstore.core.simulation.History.StoreChecked;
+import java.util.List;
+
+/** No referenced or permanent object is ever missing, and every other object is eventually deleted. */
+final class ExactlyGarbageIsDeleted implements Invariant {
+    @Override
+    public void checkHistory(History history) {
+        for (StoreChecked check : history.getEvents(StoreChecked.class)) {
+            FsckReport report = check.report();
+            long damageCount =
+                    report.missingObjects() + report.corruptObjects() + report.gaps() + report.incompleteContainers();
+            require(damageCount == 0, "the store is damaged at %s: %s", check.elapsedTime(), report.problems());
+            require(
+                    !check.settled() || !report.hasProblems(),
+                    "objects are leaked at %s: %s",
+                    check.elapsedTime(),
+                    report.problems());
+        }
+        List<DataRemained> remaining = history.getEvents(DataRemained.class);
+        require(remaining.isEmpty(), "chunks remain after all segments were deleted: %s", remaining);
+    }
+}

@@ -1,0 +1,143 @@
+package io.epochstore.core.simulation;
+
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.fsck.FsckReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** What the clients sent and received, and what was observed of the store. */
+final class History {
+    /** One recorded fact. */
+    sealed interface Event {}
+
+    /** An event of one segment. */
+    sealed interface SegmentEvent extends Event {
+        long segmentId();
+    }
+
+    /**
+     * The execution of one request. Ticks order all starts and ends of requests.
+     *
+     * @param latestEpoch the highest epoch in the store when the request started
+     * @param servingEpoch the epoch of the instance when it answered
+     */
+    record Span(long startTick, long endTick, long endMillis, long latestEpoch, long servingEpoch) {
+        boolean precedes(Span other) {
+            return endTick < other.startTick;
+        }
+    }
+
+    /** A definite answer about a segment. */
+    sealed interface Response extends SegmentEvent {
+        Span span();
+    }
+
+    /** The unique content of one append, which may be sent many times from {@code createMillis} on. */
+    record Payload(WriterKey writer, long sequence, int length, long contentSeed, long createMillis) {
+        byte[] generateBytes() {
+            byte[] bytes = new byte[length];
+            new SplittableRandom(contentSeed).nextBytes(bytes);
+            return bytes;
+        }
+    }
+
+    record Acknowledged(Payload payload, long offset, Span span) implements Response {
+        @Override
+        public long segmentId() {
+            return payload.writer().segmentId();
+        }
+
+        long getEndOffset() {
+            return offset + payload.length();
+        }
+    }
+
+    record Observed(SegmentInfo info, Span span) implements Response {
+        @Override
+        public long segmentId() {
+            return info.segmentId();
+        }
+    }
+
+    /** A creation that may be a retry. It shows that the segment exists, but returns the original, empty state. */
+    record Created(long segmentId, Span span) implements Response {}
+
+    /** A successful deletion, or a response that the segment does not exist. */
+    record Absent(long segmentId, Span span) implements Response {}
+
+    /** A lookup by time; {@code laterStartOffset} was read after it. */
+    record OffsetFound(long segmentId, long timeMillis, long offset, long laterStartOffset) implements SegmentEvent {}
+
+    /** Bytes from a read or a tail; {@code offset} is the requested start plus all bytes delivered earlier. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Delivered(long segmentId, long offset, byte[] bytes) implements SegmentEvent {}
+
+    /** The offset that a read or a tail reported, and the one that its delivered bytes imply. */
+    record PositionReported(long segmentId, long reportedOffset, long expectedOffset) implements SegmentEvent {}
+
+    record TruncateRequested(long segmentId, long offset, long tick) implements SegmentEvent {}
+
+    record RetentionRequested(long segmentId, RetentionPolicy policy, long tick) implements SegmentEvent {}
+
+    record DeleteRequested(long segmentId, long tick) implements SegmentEvent {}
+
+    record TakeoverCompleted(ContainerStatus.TakeoverCost cost, boolean faultFree) implements Event {}
+
+    record RequestUnanswered(String description) implements Event {}
+
+    /** An instance stopped for a reason other than fencing, or a request failed with an error that no fault explains. */
+    record Failed(String description, Throwable cause) implements Event {}
+
+    /** A step that did not complete although all faults had ended. */
+    record Stalled(String step) implements Event {}
+
+    /** A check of a copy of the store; {@code settled} means that collection should have finished. */
+    record StoreChecked(FsckReport report, boolean settled, Duration elapsedTime) implements Event {}
+
+    /** A log, pack or segment chunk that outlived all segments. */
+    record DataRemained(String key) implements Event {}
+
+    /** What a node still held after its containers had closed. */
+    record NodeStopped(String name, long liveBufferCount, long chargedBytes) implements Event {}
+
+    private final List<Event> events = new ArrayList<>();
+    private long tick;
+
+    long advanceTick() {
+        return ++tick;
+    }
+
+    void addEvent(Event event) {
+        events.add(event);
+    }
+
+    <E extends Event> List<E> getEvents(Class<E> type) {
+        return events.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    /** Returns one history per segment, with only that segment's events. */
+    Collection<History> splitBySegment() {
+        Map<Long, History> histories = new TreeMap<>();
+        getEvents(SegmentEvent.class)
+                .forEach(event -> histories
+                        .computeIfAbsent(event.segmentId(), _ -> new History())
+                        .addEvent(event));
+        return histories.values();
+    }
+
+    /** Returns, for the history of one segment, the first acknowledgement at each offset. */
+    NavigableMap<Long, Acknowledged> indexAppendsByOffset() {
+        NavigableMap<Long, Acknowledged> appends = new TreeMap<>();
+        getEvents(Acknowledged.class).forEach(append -> appends.putIfAbsent(append.offset(), append));
+        return appends;
+    }
+}

@@ -1,0 +1,78 @@
+package io.epochstore.core.simulation;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.simulation.History.Absent;
+import io.epochstore.core.simulation.History.Observed;
+import io.epochstore.core.simulation.History.Span;
+import io.epochstore.core.simulation.SimulatedCluster.Instance;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.simulator.Simulation;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One client request, as it runs in a task of the serving node. It records responses even after its client has timed out. */
+final class RequestContext {
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+    private final History history;
+    private final Instance instance;
+    private long startTick;
+    private long latestEpoch;
+
+    RequestContext(Simulation simulation, SimulatedCluster cluster, History history, Instance instance) {
+        this.simulation = simulation;
+        this.cluster = cluster;
+        this.history = history;
+        this.instance = instance;
+    }
+
+    Container getContainer() {
+        return instance.container();
+    }
+
+    Scheduler getScheduler() {
+        return instance.node().process().getEnvironment().scheduler();
+    }
+
+    /** Calls the container and blocks for its response. */
+    <T> T callContainer(Function<Container, CompletableFuture<T>> operation) {
+        startTick = history.advanceTick();
+        latestEpoch = cluster.getLatestEpoch();
+        return getScheduler().await(operation.apply(getContainer()));
+    }
+
+    /** Like {@link #callContainer}, and records a response that {@code segmentId} does not exist. */
+    <T> T callSegment(long segmentId, Function<Container, CompletableFuture<T>> operation) {
+        try {
+            return callContainer(operation);
+        } catch (ContainerException failure) {
+            if (failure.getCode() == ErrorCode.SEGMENT_NOT_FOUND) {
+                history.addEvent(new Absent(segmentId, finishSpan()));
+            }
+            throw failure;
+        }
+    }
+
+    SegmentInfo readSegmentInfo(long segmentId) {
+        return recordInfo(callSegment(segmentId, container -> container.getSegmentInfo(segmentId)));
+    }
+
+    /** Records {@code info} as a result of the latest call, and returns it. */
+    SegmentInfo recordInfo(SegmentInfo info) {
+        history.addEvent(new Observed(info, finishSpan()));
+        return info;
+    }
+
+    /** Returns the span from the start of the latest call until now. */
+    Span finishSpan() {
+        return new Span(
+                startTick,
+                history.advanceTick(),
+                simulation.getTimeMillis(),
+                latestEpoch,
+                getContainer().getStatus().epoch());
+    }
+}

@@ -1,0 +1,171 @@
+package io.epochstore.core.simulation;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.layout.Format;
+import io.epochstore.core.simulation.History.Absent;
+import io.epochstore.core.simulation.History.Created;
+import io.epochstore.core.simulation.History.DeleteRequested;
+import io.epochstore.core.simulation.History.RetentionRequested;
+import io.epochstore.core.simulation.History.TruncateRequested;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Concurrent clients that use every operation of the container on a few segments whose names are reused. */
+final class Workload {
+    private static final List<String> SEGMENT_NAMES = List.of("a", "b", "b/1", "b/2", "c");
+    private static final int WRITER_COUNT = 5;
+    private static final int OTHER_CLIENT_COUNT = 3;
+
+    private final Simulation simulation;
+    private final Scheduler scheduler;
+    private final RequestRouter router;
+    private final History history;
+    private final RandomChoices choices;
+    private final ReadRequests reads;
+    private final Map<String, Long> segmentIdsByName = new TreeMap<>();
+    private final List<CompletableFuture<Void>> clients = new ArrayList<>();
+    private boolean stopped;
+
+    Workload(Simulation simulation, Scheduler scheduler, RequestRouter router, History history, RandomChoices choices) {
+        this.simulation = simulation;
+        this.scheduler = scheduler;
+        this.router = router;
+        this.history = history;
+        this.choices = choices;
+        reads = new ReadRequests(history, choices);
+    }
+
+    void startClients() {
+        IntStream.range(0, WRITER_COUNT).forEach(_ -> clients.add(scheduler.forkAction("writer", this::runWriters)));
+        IntStream.range(0, OTHER_CLIENT_COUNT)
+                .forEach(_ -> clients.add(scheduler.forkAction("client", this::runOtherRequests)));
+    }
+
+    /** Returns a future that completes when every writer knows the outcome of all its appends. */
+    CompletableFuture<Void> stopClients() {
+        stopped = true;
+        return CompletableFuture.allOf(clients.toArray(CompletableFuture<?>[]::new));
+    }
+
+    private void runWriters() {
+        while (!stopped) {
+            long endMillis = simulation.getTimeMillis() + choices.drawMagnitude(1000, 30_000);
+            drawSegmentId()
+                    .ifPresent(segmentId -> new WriterClient(simulation, scheduler, router, history, choices, segmentId)
+                            .runAppends(() -> !stopped && simulation.getTimeMillis() < endMillis));
+            scheduler.sleep(choices.drawDuration(50, 500));
+        }
+    }
+
+    private void runOtherRequests() {
+        while (!stopped) {
+            Optional<Long> segmentId = drawSegmentId().filter(_ -> !choices.drawOneIn(4));
+            if (segmentId.isPresent()) {
+                sendSegmentRequest(segmentId.get());
+            } else {
+                sendContainerRequest(choices.drawElement(SEGMENT_NAMES));
+            }
+            scheduler.sleep(choices.drawDuration(20, 1000));
+        }
+    }
+
+    private Optional<Long> drawSegmentId() {
+        return Optional.ofNullable(segmentIdsByName.get(choices.drawElement(SEGMENT_NAMES)));
+    }
+
+    private void sendContainerRequest(String name) {
+        switch (choices.random().nextInt(20)) {
+            case 0 -> sendRequest("checkpoint", context -> context.callContainer(Container::checkpointNow));
+            case 1 -> sendRequest("compact", context -> context.callContainer(Container::compactNow));
+            case 2 -> sendRequest("collect", context -> context.callContainer(Container::collectNow));
+            case 3 ->
+                sendRequest(
+                        "audit", context -> context.callContainer(container -> container.auditNow(Format.FIRST_EPOCH)));
+            case 4, 5 ->
+                sendRequest(
+                        "list",
+                        context -> context.callContainer(container -> container.listSegments(name, "", 2))
+                                .forEach(info -> registerSegment(context, info)));
+            case 6, 7, 8 ->
+                sendRequest(
+                        "resolve",
+                        context -> registerSegment(
+                                context, context.callContainer(container -> container.getSegmentInfo(name))));
+            default ->
+                sendRequest(
+                        "create", context -> createSegment(context, name, choices.drawElement(List.of(0L, 1L, 2L))));
+        }
+    }
+
+    private void createSegment(RequestContext context, String name, long creationToken) {
+        SegmentInfo info = context.callContainer(
+                container -> container.createSegment(name, RetentionPolicy.KEEP_ALL, creationToken));
+        if (creationToken == 0) {
+            registerSegment(context, info);
+        } else {
+            history.addEvent(new Created(info.segmentId(), context.finishSpan()));
+            segmentIdsByName.put(name, info.segmentId());
+        }
+    }
+
+    private void registerSegment(RequestContext context, SegmentInfo info) {
+        segmentIdsByName.put(info.name(), context.recordInfo(info).segmentId());
+    }
+
+    private void sendSegmentRequest(long segmentId) {
+        int percentile = choices.random().nextInt(100);
+        if (percentile < 50) {
+            sendRequest("read", context -> reads.readRandomRange(context, segmentId));
+        } else if (percentile < 70) {
+            sendRequest("tail", context -> reads.followTail(context, segmentId));
+        } else if (percentile < 85) {
+            long timeMillis = simulation.getTimeMillis() - choices.drawMagnitude(100, 60_000);
+            sendRequest("find-offset", context -> reads.findOffset(context, segmentId, timeMillis));
+        } else if (percentile < 92) {
+            sendRequest("truncate", context -> truncateSegment(context, segmentId));
+        } else if (percentile < 96) {
+            sendRequest("set-retention", context -> setRetention(context, segmentId));
+        } else if (percentile < 97) {
+            sendRequest(
+                    "seal",
+                    context -> context.recordInfo(
+                            context.callSegment(segmentId, container -> container.sealSegment(segmentId))));
+        } else {
+            sendRequest("delete", context -> {
+                history.addEvent(new DeleteRequested(segmentId, history.advanceTick()));
+                context.recordInfo(context.callSegment(segmentId, container -> container.deleteSegment(segmentId)));
+                history.addEvent(new Absent(segmentId, context.finishSpan()));
+            });
+        }
+    }
+
+    private void truncateSegment(RequestContext context, long segmentId) {
+        long offset = reads.drawRetainedOffset(context.readSegmentInfo(segmentId));
+        history.addEvent(new TruncateRequested(segmentId, offset, history.advanceTick()));
+        context.recordInfo(context.callSegment(segmentId, container -> container.truncateSegment(segmentId, offset)));
+    }
+
+    private void setRetention(RequestContext context, long segmentId) {
+        var policy = new RetentionPolicy(
+                choices.drawOneIn(2) ? 0 : choices.drawMagnitude(1000, 60_000),
+                choices.drawOneIn(2) ? 0 : choices.drawMagnitude(100, 10_000));
+        history.addEvent(new RetentionRequested(segmentId, policy, history.advanceTick()));
+        context.recordInfo(context.callSegment(segmentId, container -> container.setRetention(segmentId, policy)));
+    }
+
+    /** Waits only briefly, so that long requests overlap with later ones. */
+    private void sendRequest(String name, Consumer<RequestContext> handler) {
+        scheduler.awaitCompletion(router.sendAction(name, handler), Duration.ofMillis(500));
+    }
+}
