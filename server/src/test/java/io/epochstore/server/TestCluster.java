@@ -64,14 +64,11 @@ final class TestCluster implements AutoCloseable {
         IntStream.range(0, nodeCount).forEach(index -> startNode("node-" + index));
         this.client = EpochstoreClient.connect(
                 nodes.values().stream().map(Node::getAddress).toArray(String[]::new));
-        waitUntil(
-                "every node serves a container",
-                () -> getTopology().getRoutesList().stream().allMatch(Route::getServing)
-                        && getTopology().getRoutesList().stream()
-                                        .map(Route::getNodeId)
-                                        .distinct()
-                                        .count()
-                                == nodeCount);
+        waitUntil("every container serves and every node has one", () -> {
+            List<Route> routes = getTopology().getRoutesList();
+            return routes.stream().filter(Route::getServing).count() == CONTAINER_COUNT
+                    && routes.stream().map(Route::getNodeId).distinct().count() == nodeCount;
+        });
     }
 
     static void waitUntil(String description, BooleanSupplier condition) {
