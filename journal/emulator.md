@@ -35,3 +35,11 @@ AWS SDK passed on the defective code, and was replaced by a raw socket loop that
 Every ranged read of a chunk also reads its checksum table, which for pseudo-random content would cost a pass over 64 MB.
 Each 64 KiB block is instead one of 16,384 windows into a random array, with precomputed checksums. The cost is that a
 block from the wrong offset passes the checker with probability 1 in 16,384.
+
+## Open: late responses on a busy machine
+
+Benchmarks at load averages of 47 to 70 on 32 cores reported over 1% late responses, even at 5 MB/s. One guess was page
+faults on the event loops. Background threads that kept 2 GiB resident ahead of demand did not help: in three alternating
+6 s runs on new processes, late responses were 32, 38 and 31 of about 1,750 without them, and 38, 36 and 45 with them, for
+more system CPU time. The change was discarded. Those counts are near the connection count of 38, which suggests JVM
+warm-up, but the cause is not established. Lateness also includes the time that the process waits for a core.
