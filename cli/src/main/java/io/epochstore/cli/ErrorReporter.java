@@ -4,6 +4,7 @@ import io.epochstore.client.EpochstoreException;
 import io.epochstore.client.OutcomeUnknownException;
 import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.UnavailableException;
+import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -69,6 +70,7 @@ final class ErrorReporter implements CommandLine.IExecutionExceptionHandler, Com
             case RequestRefusedException refusal -> getExitCode(refusal.getReason());
             case UnavailableException _ -> EXIT_UNAVAILABLE;
             case OutcomeUnknownException _ -> EXIT_OUTCOME_UNKNOWN;
+            case CorruptObjectException _ -> EXIT_DATA_CORRUPTED;
             case IllegalArgumentException _ -> EXIT_INVALID_INPUT;
             default -> failure.getCause() instanceof EpochstoreException cause ? getExitCode(cause) : EXIT_FAILURE;
         };

@@ -37,7 +37,9 @@ final class Errors {
         Throwable cause = status.getCause();
         boolean neverSent = cause instanceof ConnectException || cause instanceof UnknownHostException;
         ErrorReason reason = switch (status.getCode()) {
-            case INVALID_ARGUMENT, UNIMPLEMENTED -> ErrorReason.INVALID_ARGUMENT;
+            case INVALID_ARGUMENT -> ErrorReason.INVALID_ARGUMENT;
+            // A stale route can point to a port that another gRPC server now uses.
+            case UNIMPLEMENTED -> ErrorReason.NOT_OWNER;
             case UNAUTHENTICATED, PERMISSION_DENIED -> ErrorReason.ACCESS_DENIED;
             default -> neverSent ? ErrorReason.NOT_OWNER : ErrorReason.OUTCOME_UNKNOWN;
         };

@@ -8,9 +8,11 @@ import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The options that locate a cluster. */
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ConnectionOptions {
     private static final Duration MAX_CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+    /** A command has at most one subscription, and a small window slows its catch-up. */
+    private static final int SUBSCRIPTION_WINDOW_BYTES = 128 << 20;
 
     @Option(
             names = "--server",
@@ -32,6 +34,7 @@ final class ConnectionOptions {
         return EpochstoreClient.connect(
                 new ClientConfig(addresses.stream().map(String::strip).toList())
                         .setRequestTimeout(timeout)
+                        .setSubscriptionWindowBytes(SUBSCRIPTION_WINDOW_BYTES)
                         .setConnectTimeout(Collections.min(List.of(timeout, MAX_CONNECT_TIMEOUT))));
     }
 }

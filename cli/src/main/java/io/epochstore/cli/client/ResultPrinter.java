@@ -12,7 +12,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Prints a command's result as text or, with its option, as JSON. */
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ResultPrinter {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;

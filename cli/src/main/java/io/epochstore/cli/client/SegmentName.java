@@ -7,7 +7,6 @@ import io.epochstore.client.SegmentInfo;
 import picocli.CommandLine.Parameters;
 
 /** The parameter that names a segment. */
-@SuppressWarnings("NullAway.Init") // picocli sets the field.
 final class SegmentName {
     private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 

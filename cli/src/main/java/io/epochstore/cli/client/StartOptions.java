@@ -4,9 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.client.EpochstoreClient;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** Where a read starts. */
 final class StartOptions {
@@ -16,6 +19,7 @@ final class StartOptions {
     @Option(
             names = "--since",
             paramLabel = "TIME",
+            converter = TimeConverter.class,
             description = "Start at or before the first byte committed at this time, such as 2027-01-08T02:00:00Z.")
     private @Nullable Instant since;
 
@@ -24,5 +28,17 @@ final class StartOptions {
         return since == null
                 ? Objects.requireNonNullElse(offset, defaultOffset)
                 : client.findOffset(segmentId, since).join();
+    }
+
+    static final class TimeConverter implements ITypeConverter<Instant> {
+        @Override
+        public Instant convert(String text) {
+            try {
+                return Instant.parse(text);
+            } catch (DateTimeParseException malformed) {
+                throw new TypeConversionException(
+                        "'%s' is not an ISO 8601 time with a zone, such as 2027-01-08T02:00:00Z".formatted(text));
+            }
+        }
     }
 }

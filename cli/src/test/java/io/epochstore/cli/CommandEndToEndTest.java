@@ -1,0 +1,247 @@
+package io.epochstore.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import io.epochstore.client.SegmentInfo;
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.Routing;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The client commands, run in this JVM against real processes. */
+@Timeout(90)
+class CommandEndToEndTest {
+    private static RunningCluster cluster;
+
+    private final String name = "@camión/" + UUID.randomUUID();
+
+    @BeforeAll
+    @Timeout(90)
+    static void startCluster(@TempDir Path directory) throws InterruptedException {
+        cluster = RunningCluster.start(directory, 2);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createSegment() {
+        assertThat(runCommand("segment", "create", name, "--max-age", "2D").getText())
+                .contains(name, "maxAgeMillis=172800000");
+        assertThat(runWithInput("0123456789".getBytes(UTF_8), "segment", "append", name)
+                        .getText())
+                .contains("10 bytes at offset 0");
+    }
+
+    @Test
+    void appendsAndReadsBinaryFile(@TempDir Path directory) throws IOException {
+        byte[] content = RunningCluster.createRandomBytes(20 << 20);
+        Path file = Files.write(directory.resolve("input"), content);
+
+        JsonNode summary = runCommand("segment", "append", name, file.toString(), "--expected-offset", "10", "--json")
+                .getJson();
+
+        assertThat(summary.get("offset").longValue()).isEqualTo(10);
+        assertThat(summary.get("appendedBytes").longValue()).isEqualTo(content.length);
+        assertThat(Arrays.mismatch(
+                        runCommand("segment", "read", name, "--offset", "10")
+                                .output()
+                                .toByteArray(),
+                        content))
+                .isEqualTo(-1);
+        assertThat(runCommand("segment", "read", name, "--since", "2020-01-01T00:00:00Z", "--length", "3")
+                        .getText())
+                .isEqualTo("012");
+        assertThat(runCommand("segment", "append", name).getText()).contains("Appended 0 bytes");
+    }
+
+    @Test
+    void truncatesSealsTailsAndDeletes() throws IOException {
+        assertThat(runWithInput(new byte[] {'!'}, "segment", "append", name, "--atomic")
+                        .getText())
+                .contains("offset 10");
+        assertThat(runCommand("segment", "truncate", name, "4").getText()).contains("startOffset=4");
+        assertThat(runCommand("segment", "seal", name).getText()).contains("sealed=true");
+
+        assertThat(runCommand("segment", "read", name).getText()).isEqualTo("456789!");
+        assertThat(runCommand("segment", "tail", name, "--offset", "8").getText())
+                .isEqualTo("89!");
+        assertThat(runCommand("segment", "tail", name).getText()).isEmpty();
+        assertThat(runCommand("segment", "list", "--prefix", name, "--json").getJson())
+                .isEqualTo(runCommand("segment", "info", name, "--json").getJson());
+        runCommand("segment", "read", name, "--offset", "3").assertFailure(ErrorReporter.EXIT_CONFLICT, "3");
+        runWithInput(new byte[1], "segment", "append", name).assertFailure(ErrorReporter.EXIT_CONFLICT, "sealed");
+
+        assertThat(runCommand("segment", "delete", name).getText()).contains("Deleted");
+        runCommand("segment", "info", name).assertFailure(ErrorReporter.EXIT_NOT_FOUND, name);
+    }
+
+    @Test
+    void changesOnlyTheGivenRetentionLimit() {
+        assertThat(runCommand("segment", "retention", name, "--max-size", "5GiB")
+                        .getText())
+                .contains("maxAgeMillis=172800000", "maxSizeBytes=5368709120");
+        assertThat(runCommand("segment", "retention", name).getText()).contains("maxAgeMillis", "maxSizeBytes");
+        assertThat(runCommand("segment", "retention", name, "--keep-all").getText())
+                .doesNotContain("max");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "segment create NAME, 4, exists",
+        "segment create a\tb, 2, U+0009",
+        "segment create a\uFFFDb, 2, locale",
+        "segment append absent, 3, absent",
+        "segment append NAME absent.bin, 1, no such file: absent.bin",
+        "segment append NAME ., 2, directory",
+        "segment append NAME --atomic, 2, 16777216",
+        "segment append NAME --expected-offset 3, 4, 0 bytes of the input",
+        "segment read NAME --offset 11, 4, 11",
+        "segment read NAME --offset -1, 2, -1",
+        "segment read NAME --since yesterday, 2, yesterday",
+        "segment truncate NAME 11, 4, 11",
+        "segment retention NAME --max-age 30, 2, units",
+        "segment retention NAME --max-age 6M, 2, months",
+        "segment retention NAME --max-size 0, 2, range",
+        "segment retention NAME --max-size 99999999999TB, 2, range",
+        "segment retention NAME --max-size 1 --keep-all, 2, --keep-all",
+        "container move 0 absent, 3, absent",
+        "cluster drain absent, 3, absent",
+        "container compact 4, 2, container 4",
+        "container collect, 2, --all",
+        "cluster status --server 127.0.0.1, 2, host:port",
+    })
+    void invalidCommandPrintsOneLineAndChangesNothing(String command, int expectedExitCode, String expectedMessage) {
+        SegmentInfo before = cluster.client().getSegmentInfo(name).join();
+        String[] arguments =
+                Splitter.on(' ').splitToStream(command.replace("NAME", name)).toArray(String[]::new);
+
+        runWithInput(new byte[ProtocolLimits.MAX_APPEND_BYTES + 1], arguments)
+                .assertFailure(expectedExitCode, expectedMessage);
+
+        assertThat(cluster.client().getSegmentInfo(name).join()).isEqualTo(before);
+    }
+
+    @Test
+    void movesMaintainsAndReportsContainers() throws IOException {
+        long segmentId = cluster.client().getSegmentInfo(name).join().segmentId();
+        String containerId = Integer.toString(Routing.getContainerOfSegment(segmentId));
+        String targetId = cluster.getNonOwner(segmentId).getId();
+
+        assertThat(runCommand("container", "move", containerId, targetId, "--json")
+                        .getJson()
+                        .get("nodeId")
+                        .textValue())
+                .isEqualTo(targetId);
+        assertThat(runCommand("container", "compact", "--all").getText()).hasLineCount(RunningCluster.CONTAINER_COUNT);
+        assertThat(runCommand("container", "audit", containerId, "--minimum-epoch", "1")
+                        .getText())
+                .contains("Audited");
+        assertThat(runCommand("container", "collect", containerId).getText()).contains("Collected");
+        assertThat(runCommand("cluster", "pause-retention").getText()).contains("Paused");
+        assertThat(runCommand("cluster", "resume-retention").getText()).contains("Resumed");
+
+        assertThat(runCommand("segment", "read", name).getText()).isEqualTo("0123456789");
+        assertThat(runCommand("cluster", "status").getText()).contains("2 nodes", "node-0", "node-1", "serving");
+        assertThat(runCommand("cluster", "status", "--json").getJson().findValuesAsText("listRequestCount"))
+                .containsOnly("0");
+    }
+
+    @Test
+    void namesUnresponsiveServer() throws IOException {
+        try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+            String address = "127.0.0.1:" + socket.getLocalPort();
+            runMain(new byte[0], "cluster", "status", "--server", address, "--timeout", "200ms")
+                    .assertFailure(ErrorReporter.EXIT_UNAVAILABLE, address);
+        }
+    }
+
+    @Test
+    void refusesUnformattedOrMissingBucket() {
+        String storeUri = cluster.processes().getStoreUri();
+        String zooKeeper = cluster.processes().getZooKeeper().getAddress();
+
+        runMain(
+                        new byte[0],
+                        "node",
+                        "--id=extra",
+                        "--port=0",
+                        "--zookeeper",
+                        zooKeeper,
+                        "--store",
+                        storeUri.replace("?", "/unformatted?"))
+                .assertFailure(ErrorReporter.EXIT_FAILURE, "not formatted");
+        runMain(new byte[0], "format", "--containers=1", "--store", storeUri.replace("s3://", "s3://absent-"))
+                .assertFailure(ErrorReporter.EXIT_FAILURE, "does not exist");
+    }
+
+    private static CommandResult runCommand(String... arguments) {
+        return runWithInput(new byte[0], arguments);
+    }
+
+    private static CommandResult runWithInput(byte[] input, String... arguments) {
+        String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
+        return runMain(
+                input, Stream.concat(Stream.of(arguments), Stream.of(server)).toArray(String[]::new));
+    }
+
+    private static CommandResult runMain(byte[] input, String... arguments) {
+        InputStream originalInput = System.in;
+        PrintStream originalOutput = System.out;
+        ByteString.Output output = ByteString.newOutput();
+        var error = new StringWriter();
+        System.setIn(new ByteArrayInputStream(input));
+        System.setOut(new PrintStream(output, true, UTF_8));
+        try {
+            int exitCode =
+                    Main.createCommandLine().setErr(new PrintWriter(error)).execute(arguments);
+            return new CommandResult(exitCode, output.toByteString(), error.toString());
+        } finally {
+            System.setIn(originalInput);
+            System.setOut(originalOutput);
+        }
+    }
+
+    private record CommandResult(int exitCode, ByteString output, String error) {
+        String getText() {
+            assertThat(exitCode).as(error).isZero();
+            return output.toStringUtf8();
+        }
+
+        JsonNode getJson() throws IOException {
+            return new ObjectMapper().readTree(getText());
+        }
+
+        void assertFailure(int expectedExitCode, String expectedMessage) {
+            assertThat(error).hasLineCount(1).contains(expectedMessage).doesNotContain("Exception");
+            assertThat(exitCode).as(error).isEqualTo(expectedExitCode);
+            assertThat(output.size()).isZero();
+        }
+    }
+}
