@@ -33,6 +33,10 @@ final class BackgroundWork {
         garbageCollection.start();
     }
 
+    void onCommitted(LiveChunk chunk) {
+        garbageCollection.onCommitted(chunk.getHeader());
+    }
+
     void checkpointNow() {
         host.checkpointNow();
     }

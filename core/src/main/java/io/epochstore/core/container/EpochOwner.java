@@ -79,6 +79,7 @@ final class EpochOwner implements CommitListener {
         state.getSnapshot().log().forEach(checkpointer::addChunk);
         checkpointer.requestCheckpoint();
         publisher.publishNow();
+        state.getSnapshot().log().forEach(background::onCommitted);
         background.start();
     }
 
@@ -129,6 +130,7 @@ final class EpochOwner implements CommitListener {
     @Override
     public void onCommitted(LiveChunk chunk) {
         tails.onCommitted(chunk);
+        background.onCommitted(chunk);
         load.recordCommit(chunk.getHeader());
         checkpointer.addChunk(chunk);
         checkpointUnderPressure();

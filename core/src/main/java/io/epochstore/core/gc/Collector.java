@@ -170,7 +170,8 @@ final class Collector {
         return lastFailure;
     }
 
-    private GarbageBacklog updateBacklog() {
+    /** Measures the backlog that {@link #getBacklog} reports. Blocks. */
+    GarbageBacklog updateBacklog() {
         GarbageBacklog measured = context.host().readDurable(GarbageBacklog::measureBacklog);
         backlog = measured;
         return measured;

@@ -2,6 +2,7 @@ package io.epochstore.core.gc;
 
 import io.epochstore.core.api.GcStatus;
 import io.epochstore.core.checkpoint.MaintenanceContext;
+import io.epochstore.core.log.LogHeader;
 
 /**
  * Runs the jobs that reclaim the storage of one epoch's container. Thread-safe.
@@ -22,8 +23,8 @@ public final class GarbageCollection {
         var clock = new ExpiryClock(context, settings.maxClockSkew());
         retention = new RetentionEnforcer(context, settings, clock, retentionPaused);
         writerExpirer = new WriterExpirer(context, settings, clock);
-        marker = new Marker(context, settings);
         collector = new Collector(context, settings);
+        marker = new Marker(context, settings, collector::updateBacklog);
         auditor = new Auditor(context, settings);
     }
 
@@ -34,6 +35,11 @@ public final class GarbageCollection {
         marker.start();
         collector.start();
         auditor.start();
+    }
+
+    /** Observes a log chunk, so that the status reflects truncations that await a checkpoint. Call it in log order. */
+    public void onCommitted(LogHeader header) {
+        marker.onCommitted(header);
     }
 
     /** Blocks until the garbage of all operations committed before this call is marked and deleted. */

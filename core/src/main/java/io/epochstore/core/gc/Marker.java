@@ -3,12 +3,18 @@ package io.epochstore.core.gc;
 import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.checkpoint.Urgency;
+import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.Parallel;
+import io.epochstore.core.log.LogHeader;
+import io.epochstore.core.log.LogOperation;
+import io.epochstore.core.log.SegmentOperations;
 import io.epochstore.core.metadata.MetadataBatch;
 import io.epochstore.core.metadata.MetadataView;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Cycles through the truncated and deleted segments, and commits one {@link MarkingBatch} at a time. Thread-safe. */
 final class Marker {
@@ -18,15 +24,25 @@ final class Marker {
     private final MaintenanceContext context;
     private final GcSettings settings;
     private final MaintenanceLoop loop;
+    private final Runnable onMarked;
     private volatile boolean pendingMarks = true;
+
+    /** The latest log chunk that truncates or deletes a segment. */
+    private volatile @Nullable LogKey lastRemovalChunk;
+
+    /** The version at the start of the latest sweep, which covers the operations that precede its live log. */
+    private volatile JournalState sweepVersion;
 
     /** Confined to the loop. */
     private long nextSegmentId;
 
-    Marker(MaintenanceContext context, GcSettings settings) {
+    /** Creates a marker that calls {@code onMarked}, which may block, when a batch is durable. */
+    Marker(MaintenanceContext context, GcSettings settings, Runnable onMarked) {
+        this.onMarked = onMarked;
         this.context = context;
         this.settings = settings;
         this.loop = new MaintenanceLoop("marking", context);
+        this.sweepVersion = context.host().getDurableVersion().journal();
     }
 
     void start() {
@@ -44,19 +60,35 @@ final class Marker {
         });
     }
 
+    void onCommitted(LogHeader header) {
+        for (SegmentOperations segment : header.segments()) {
+            for (LogOperation operation : segment.operations()) {
+                if (operation instanceof LogOperation.TruncateSegment
+                        || operation instanceof LogOperation.DeleteSegment) {
+                    lastRemovalChunk = header.key();
+                }
+            }
+        }
+    }
+
     boolean hasPendingMarks() {
-        return pendingMarks;
+        LogKey removalChunk = lastRemovalChunk;
+        return (removalChunk != null && sweepVersion.isLiveLog(removalChunk)) || pendingMarks;
     }
 
     /** Returns whether the sweep has more segments. */
     private boolean markBatch() {
+        JournalState journal = context.host().getDurableVersion().journal();
         List<Long> segmentIds = context.host()
                 .readDurable(version -> version.metadata()
                         .scanPendingMarks(nextSegmentId)
                         .limit(MAX_BATCH_SEGMENTS)
                         .toList());
-        nextSegmentId = 0;
         pendingMarks = !segmentIds.isEmpty();
+        if (nextSegmentId == 0) {
+            sweepVersion = journal;
+        }
+        nextSegmentId = 0;
         if (segmentIds.isEmpty()) {
             return false;
         }
@@ -65,6 +97,7 @@ final class Marker {
         Urgency urgency = fullPage || expectedCount < segmentIds.size() ? Urgency.IMMEDIATE : Urgency.NEXT_CHECKPOINT;
         var finishedCount = new AtomicInteger();
         loop.commitTransaction(urgency, transaction -> finishedCount.set(markSegments(transaction.rows(), segmentIds)));
+        onMarked.run();
 
         if (finishedCount.get() < segmentIds.size()) {
             nextSegmentId = segmentIds.get(finishedCount.get());

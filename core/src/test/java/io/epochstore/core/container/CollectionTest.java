@@ -69,6 +69,23 @@ class CollectionTest {
     }
 
     @Test
+    void statusReportsABacklogFromTheTruncationUntilTheDeletion() {
+        runScenario(SMALL_BATCHES, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = writeChunks(cluster, container, 2);
+            cluster.sleepMillis(60_000);
+            cluster.await(container.truncateSegment(writer.segmentId(), 20));
+
+            while (!cluster.findKeys("/segment/").isEmpty()) {
+                assertThat(container.getStatus().backlog().gc())
+                        .matches(status -> status.markingPending() || status.garbageChunks() > 0);
+                cluster.sleepMillis(100);
+            }
+            assertThat(container.getStatus().backlog().gc().markingPending()).isFalse();
+        });
+    }
+
+    @Test
     void nothingIsDeletedBeforeItsMarkIsDurable() {
         runScenario(SMALL_BATCHES, cluster -> {
             Container container = cluster.openContainer("a");

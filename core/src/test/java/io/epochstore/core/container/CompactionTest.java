@@ -10,6 +10,7 @@ import io.epochstore.core.compaction.CompactionSettings;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -105,6 +106,36 @@ class CompactionTest {
 
             assertThat(cluster.findKeys("/pack/")).isEmpty();
             assertThat(cluster.readAll(container, small)).isEqualTo("s".repeat(1000));
+        });
+    }
+
+    /** The segments fill a chunk in 18 to 32 minutes, so every pack is mostly dead long before it is empty. */
+    @Test
+    void sparsePacksDoNotShrinkTheChunksOfSteadySegments() {
+        var settings = new CompactionSettings(
+                DEFAULT.interval(),
+                64_000,
+                8_000,
+                DEFAULT.maxChunkTimeSpan(),
+                DEFAULT.maxPackAge(),
+                DEFAULT.minSparsePackAge(),
+                DEFAULT.retentionHorizon());
+        runScenario(ContainerConfig.DEFAULT.withCompaction(settings), cluster -> {
+            Container container = cluster.openContainer("a");
+            List<Writer> writers = createSegments(cluster, container, 16);
+            for (int minute = 1; minute <= 120; minute++) {
+                for (int index = 0; index < writers.size(); index++) {
+                    cluster.append(container, writers.get(index).newAppend(minute, "x".repeat(2000 + 100 * index)));
+                }
+                cluster.sleepMillis(60_000);
+            }
+
+            Map<String, byte[]> objects = cluster.store.getBackingStore().getObjects();
+            IntSummaryStatistics sizes = cluster.findKeys("/segment/").stream()
+                    .mapToInt(key -> Objects.requireNonNull(objects.get(key)).length)
+                    .summaryStatistics();
+            assertThat(sizes.getMin()).as(sizes.toString()).isBetween(60_000, 65_000);
+            assertThat(cluster.findKeys("/pack/")).hasSizeLessThanOrEqualTo(33);
         });
     }
 

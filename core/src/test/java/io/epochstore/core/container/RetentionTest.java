@@ -19,6 +19,8 @@ class RetentionTest {
     void ageRetentionIsNeverEarlyAndBoundedlyLateAfterCompaction() {
         runScenario(cluster -> {
             long maxAgeMillis = 300_000;
+            // The estimate of the store's time lags while the appends commit, but not while they expire.
+            cluster.store.setClockSkew(Duration.ofMillis(-1900));
             Container container = cluster.openContainer("a");
             Writer writer = createSegment(cluster, container, new RetentionPolicy(maxAgeMillis, 0));
             List<Long> sendTimes = new ArrayList<>();
@@ -27,6 +29,7 @@ class RetentionTest {
                 cluster.append(container, writer.newAppend(sequence, "ab"));
                 cluster.sleepMillis(1500);
             }
+            cluster.store.setClockSkew(Duration.ZERO);
             cluster.await(container.compactNow());
 
             long startOffset = 0;
