@@ -14,6 +14,7 @@ import io.epochstore.harness.fault.FaultEvent;
 import io.epochstore.harness.load.LoadGenerator;
 import io.epochstore.harness.report.ClusterResult;
 import io.epochstore.harness.store.BenchmarkStore;
+import io.epochstore.harness.store.EmulatorLoad;
 import io.epochstore.harness.store.Emulators;
 import io.epochstore.harness.task.TaskGroup;
 import io.epochstore.harness.trace.Interval;
@@ -74,16 +75,19 @@ final class ClusterRun implements AutoCloseable {
         RunClock.sleepUntil(window.startMicros());
         CostMeter costMeter = new CostMeter(cluster, emulators);
         GarbageSummary garbage;
+        EmulatorLoad emulatorLoad;
         List<FaultEvent> faults;
         FaultContext context = new FaultContext(workload, window, client.getAdmin(), monitor, emulators);
         try (FaultDriver driver = new FaultDriver(context, cluster, listener::onFault, violations)) {
             garbage = observeGarbage(window);
+            emulatorLoad = costMeter.measureEmulatorLoad();
             faults = driver.awaitCompletion();
         }
+        client.getAdmin().setRetentionPaused(true).get();
         awaitLoad.run();
 
         listener.onPhase(BenchmarkListener.Phase.SETTLE);
-        client.getAdmin().setRetentionPaused(true).get();
+
         settler.settleCluster(BenchmarkStore.getFirstRunEpoch(workload));
         ClusterResult.Cost cost = costMeter.measureCost();
         long settledMicros = RunClock.readMicros();
@@ -99,6 +103,7 @@ final class ClusterRun implements AutoCloseable {
                 takeovers,
                 monitor.getEpochs(),
                 garbage,
+                emulatorLoad,
                 cost,
                 violations.toSummary());
     }

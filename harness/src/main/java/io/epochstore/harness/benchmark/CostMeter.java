@@ -4,6 +4,7 @@ import io.epochstore.emulator.control.EmulatorStatistics;
 import io.epochstore.harness.cluster.LocalCluster;
 import io.epochstore.harness.cluster.ResourceUsage;
 import io.epochstore.harness.report.ClusterResult;
+import io.epochstore.harness.store.EmulatorLoad;
 import io.epochstore.harness.store.Emulators;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,11 @@ final class CostMeter {
         initialNodeUsage = cluster.map(LocalCluster::sampleNodeUsage);
         initialEmulatorUsage = cluster.flatMap(LocalCluster::sampleEmulatorUsage);
         initialStatistics = emulators.readStatistics();
+    }
+
+    @Nullable
+    EmulatorLoad measureEmulatorLoad() {
+        return emulators.isEmpty() ? null : emulators.measureLoadSince(initialStatistics);
     }
 
     ClusterResult.Cost measureCost() {

@@ -2,6 +2,7 @@ package io.epochstore.harness.benchmark;
 
 import static java.util.stream.Collectors.joining;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.epochstore.emulator.control.LatencyProfile;
 import io.epochstore.harness.benchmark.BenchmarkListener.Phase;
 import io.epochstore.harness.cluster.ClusterSpec;
@@ -25,6 +26,7 @@ import io.epochstore.harness.workload.Shard;
 import io.epochstore.harness.workload.Workload;
 import io.epochstore.objectstore.s3.StoreUri;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,8 @@ public final class LocalBenchmark {
     private static final Logger LOG = LoggerFactory.getLogger(LocalBenchmark.class);
     /** Lets the threads of a phase start before its first scheduled request. */
     private static final long START_DELAY_MICROS = 200_000;
+    /** Allows for the live log and for garbage. */
+    private static final double STORED_PER_RETAINED_BYTE = 1.3;
 
     private final Workload workload;
     private final Path directory;
@@ -57,7 +61,7 @@ public final class LocalBenchmark {
     public Report runOnEmulator() throws IOException, InterruptedException, ExecutionException {
         System.setProperty("aws.accessKeyId", LocalCluster.EMULATOR_CREDENTIAL);
         System.setProperty("aws.secretAccessKey", LocalCluster.EMULATOR_CREDENTIAL);
-        return runOnCluster(new StoreSpec.Emulated(LatencyProfile.NONE.toString(), false));
+        return runOnCluster(new StoreSpec.Emulated(LatencyProfile.NONE.toString(), false, estimateStoredMb()));
     }
 
     /** Runs under a new, unique prefix in the buckets of {@code storeUri}, and deletes that prefix if the run passes. */
@@ -78,6 +82,17 @@ public final class LocalBenchmark {
                 LOG.warn("Any objects of this run remain in {}", runUri);
             }
         }
+    }
+
+    /** Page faults on new memory would delay the emulator's responses, so it allocates for the load in advance. */
+    private long estimateStoredMb() {
+        double runSeconds = workload.warmupSeconds() + workload.durationSeconds();
+        double retainedSeconds =
+                workload.retentionSeconds() == 0 ? runSeconds : Math.min(runSeconds, workload.retentionSeconds());
+        double freeMb =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getFreeMemorySize()
+                        / Workload.BYTES_PER_MB;
+        return (long) Math.min(workload.rateMBps() * retainedSeconds * STORED_PER_RETAINED_BYTE, freeMb / 2);
     }
 
     private Report runOnCluster(StoreSpec storeSpec) throws IOException, InterruptedException, ExecutionException {

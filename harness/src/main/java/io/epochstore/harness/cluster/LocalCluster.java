@@ -166,7 +166,12 @@ public final class LocalCluster implements AutoCloseable {
                         ? List.of(
                                 "--data-directory",
                                 spec.directory().resolve("store").toString())
-                        : List.of("--memory", "--history", getHistoryFile().toString()));
+                        : List.of(
+                                "--memory",
+                                "--preallocate-mb",
+                                Long.toString(store.preallocatedMb()),
+                                "--history",
+                                getHistoryFile().toString()));
         return launchTool(arguments);
     }
 

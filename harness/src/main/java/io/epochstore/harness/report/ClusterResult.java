@@ -3,6 +3,7 @@ package io.epochstore.harness.report;
 import io.epochstore.harness.admin.GarbageSummary;
 import io.epochstore.harness.admin.Takeover;
 import io.epochstore.harness.fault.FaultEvent;
+import io.epochstore.harness.store.EmulatorLoad;
 import io.epochstore.harness.store.StoreTraffic;
 import io.epochstore.harness.trace.Interval;
 import io.epochstore.harness.trace.Violations;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param settledMicros the end of settling, by which retention had stopped
  * @param takeovers those that completed from the start of the window on, in order
  * @param finalEpochs the epoch of each container after settling
+ * @param emulatorLoad in the window, since no latency is measured after it; null without an emulator
  * @param cost what was consumed from the start of the window to the end of settling
  */
 public record ClusterResult(
@@ -27,6 +29,7 @@ public record ClusterResult(
         List<Takeover> takeovers,
         List<Long> finalEpochs,
         GarbageSummary garbage,
+        @Nullable EmulatorLoad emulatorLoad,
         Cost cost,
         Violations.Summary violations) {
     /** Each figure is null if its processes are not under the harness's control. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstore.harness.workload.Workload.BYTES_PER_MB;
 
 import io.epochstore.harness.admin.Takeover;
+import io.epochstore.harness.store.EmulatorLoad;
 import io.epochstore.harness.store.StoreTraffic;
 import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.trace.ViolationKind;
@@ -94,8 +95,8 @@ public final class ReportMerger {
         if (findSendLagMicros() > MAX_SEND_LAG_MICROS) {
             reasons.add("the generator sent 1% of its appends at least " + findSendLagMicros() / 1000 + " ms late");
         }
-        StoreTraffic traffic = cluster.cost().traffic();
-        if (traffic != null && traffic.saturated()) {
+        EmulatorLoad emulatorLoad = cluster.emulatorLoad();
+        if (emulatorLoad != null && emulatorLoad.saturated()) {
             reasons.add("the emulator could not follow its latency profile, or ran out of space");
         }
         cluster.workload().faults().stream()
@@ -131,6 +132,8 @@ public final class ReportMerger {
                 "settleSeconds",
                 RunClock.toSeconds(cluster.settledMicros() - cluster.window().endMicros()));
         putNumber("emulatorCpuSeconds", cost.emulatorCpuSeconds());
+        EmulatorLoad emulatorLoad = cluster.emulatorLoad();
+        putNumber("emulatorLatePercent", emulatorLoad == null ? null : emulatorLoad.latePercent());
         putNumber(
                 "generatorCpuSeconds",
                 shards.stream().mapToDouble(shard -> shard.load().cpuSeconds()).sum());

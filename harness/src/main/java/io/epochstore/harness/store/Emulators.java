@@ -72,9 +72,20 @@ public final class Emulators implements AutoCloseable {
                 increase.applyAsLong(each -> each.getRequestCount(Operation.DELETE)),
                 increase.applyAsLong(each -> each.getRequestCount(Operation.LIST)),
                 increase.applyAsLong(each -> each.getPayloadBytes(Operation.PUT)),
-                increase.applyAsLong(each -> each.getPayloadBytes(Operation.GET)),
+                increase.applyAsLong(each -> each.getPayloadBytes(Operation.GET)));
+    }
+
+    /** Returns how well the emulators have followed their profile since {@link #readStatistics} returned {@code before}. */
+    public EmulatorLoad measureLoadSince(List<EmulatorStatistics> before) {
+        List<EmulatorStatistics> after = readStatistics();
+        long lateCount = sumCounter(after, EmulatorStatistics::lateResponseCount)
+                - sumCounter(before, EmulatorStatistics::lateResponseCount);
+        long responseCount = sumCounter(after, EmulatorStatistics::responseCount)
+                - sumCounter(before, EmulatorStatistics::responseCount);
+        return new EmulatorLoad(
                 IntStream.range(0, after.size())
-                        .anyMatch(index -> after.get(index).wasSaturatedSince(before.get(index))));
+                        .anyMatch(index -> after.get(index).wasSaturatedSince(before.get(index))),
+                100.0 * lateCount / Math.max(1, responseCount));
     }
 
     @Override

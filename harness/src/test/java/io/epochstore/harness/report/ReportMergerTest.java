@@ -41,6 +41,7 @@ class ReportMergerTest {
             List.of(createTakeover(0, 22), createTakeover(1, 60)),
             List.of(2L, 2L),
             new GarbageSummary(null, 0, 0),
+            null,
             new ClusterResult.Cost(2.0, null, null, null),
             new Violations().toSummary());
 
