@@ -1,9 +1,11 @@
 package io.epochstore.core.segment;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.layout.Format;
+import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogOperation;
 import io.epochstore.core.log.SegmentOperations;
 import io.epochstore.core.metadata.Counter;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,25 +63,29 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
 
     /** Returns those of the segments that have a row, deleted ones included. */
     Map<Long, SegmentState> loadSegments(List<Long> segmentIds) {
+        Map<Long, SegmentState> segments = loadStoredSegments(segmentIds);
+        for (long segmentId : segmentIds) {
+            findSections(segmentId)
+                    .forEach(section -> replaySegment(section.chunk().getHeader(), section.operations(), segments));
+        }
+        return segments;
+    }
+
+    private Map<Long, SegmentState> loadStoredSegments(List<Long> segmentIds) {
         Map<Long, SegmentState> segments = new LinkedHashMap<>();
         for (Optional<SegmentRow> found : tables.getSegments(segmentIds)) {
             found.ifPresent(row -> segments.put(row.segmentId(), new SegmentState(row)));
         }
-        for (Long segmentId : segmentIds) {
-            for (Section section : findSections(segmentId)) {
-                if (section.operations().operations().getFirst() instanceof LogOperation.CreateSegment create) {
-                    segments.put(segmentId, new SegmentState(create));
-                }
-                SegmentState segment = segments.get(segmentId);
-                checkState(
-                        segment != null,
-                        "%s changes the unknown segment %s",
-                        section.chunk().getHeader().key(),
-                        segmentId);
-                segment.replay(section.operations(), section.getCommitTimeMillis());
-            }
-        }
         return segments;
+    }
+
+    private static void replaySegment(LogHeader header, SegmentOperations section, Map<Long, SegmentState> segments) {
+        if (section.operations().getFirst() instanceof LogOperation.CreateSegment create) {
+            segments.put(section.segmentId(), new SegmentState(create));
+        }
+        SegmentState segment = segments.get(section.segmentId());
+        checkState(segment != null, "%s changes the unknown segment %s", header.key(), section.segmentId());
+        segment.replay(section, header.commitTimeMillis());
     }
 
     /** Returns the existing segments that have one of the distinct {@code names}. */
@@ -113,42 +120,41 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
 
     /** Returns those of the writers that exist. */
     Map<WriterKey, WriterState> loadWriters(List<WriterKey> keys) {
-        List<Optional<WriterRow>> rows = tables.getWriters(keys);
         Map<WriterKey, WriterState> writers = new LinkedHashMap<>();
-        for (int index = 0; index < keys.size(); index++) {
-            writers.put(keys.get(index), rows.get(index).map(WriterState::new).orElseGet(WriterState::new));
+        keys.forEach(key -> writers.put(key, new WriterState()));
+        for (long segmentId : keys.stream().map(WriterKey::segmentId).distinct().toList()) {
+            for (Section section : findSections(segmentId)) {
+                for (LogOperation operation : section.operations().operations()) {
+                    replayWriter(operation, section.getCommitTimeMillis(), writers::get);
+                }
+            }
         }
-        keys.stream()
-                .map(WriterKey::segmentId)
-                .distinct()
-                .flatMap(segmentId -> findSections(segmentId).stream())
-                .forEach(section -> replayWriters(section, writers));
+        mergeStoredWriters(writers);
         writers.values().removeIf(writer -> writer.getGeneration() == 0);
         return writers;
     }
 
-    private static void replayWriters(Section section, Map<WriterKey, WriterState> writers) {
-        for (LogOperation operation : section.operations().operations()) {
-            WriterKey key = findWriterKey(operation);
-            WriterState writer = key == null ? null : writers.get(key);
-            if (writer == null) {
-                continue;
-            }
-            if (operation instanceof LogOperation.AppendData append) {
-                writer.applyAppend(append);
-            } else if (operation instanceof LogOperation.OpenWriter open) {
-                writer.applyOpen(open);
-            }
-            writer.setLastActiveTimeMillis(section.getCommitTimeMillis());
+    private static void replayWriter(
+            LogOperation operation, long commitTimeMillis, Function<WriterKey, @Nullable WriterState> findWriter) {
+        WriterState writer = switch (operation) {
+            case LogOperation.AppendData append ->
+                findWriter.apply(new WriterKey(append.segmentId(), append.writerId()));
+            case LogOperation.OpenWriter open -> findWriter.apply(new WriterKey(open.segmentId(), open.writerId()));
+            default -> null;
+        };
+        if (writer != null) {
+            writer.replay(operation, commitTimeMillis);
         }
     }
 
-    private static @Nullable WriterKey findWriterKey(LogOperation operation) {
-        return switch (operation) {
-            case LogOperation.AppendData append -> new WriterKey(append.segmentId(), append.writerId());
-            case LogOperation.OpenWriter open -> new WriterKey(open.segmentId(), open.writerId());
-            default -> null;
-        };
+    private void mergeStoredWriters(Map<WriterKey, WriterState> writers) {
+        List<WriterKey> keys = writers.entrySet().stream()
+                .filter(entry -> entry.getValue().needsStoredRow())
+                .map(Map.Entry::getKey)
+                .toList();
+        for (Optional<WriterRow> found : tables.getWriters(keys)) {
+            found.ifPresent(row -> requireNonNull(writers.get(row.getKey())).mergeStoredRow(row));
+        }
     }
 
     Counters loadCounters() {
@@ -171,23 +177,28 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     /** Puts the segment, name, writer, pending mark and counter rows that the log changes into {@code batch}. */
     public void writeChangedRows(MetadataBatch batch) {
         Set<Long> segmentIds = new LinkedHashSet<>();
-        Set<WriterKey> writerKeys = new LinkedHashSet<>();
+        log.forEach(chunk -> chunk.getHeader().segments().forEach(section -> segmentIds.add(section.segmentId())));
+        Map<Long, SegmentState> segments = loadStoredSegments(List.copyOf(segmentIds));
+        Map<WriterKey, WriterState> writers = new LinkedHashMap<>();
+        // One pass in log order: visiting the operations segment by segment would miss the processor's cache on each.
         for (LiveChunk chunk : log) {
             for (SegmentOperations section : chunk.getHeader().segments()) {
-                segmentIds.add(section.segmentId());
+                replaySegment(chunk.getHeader(), section, segments);
                 for (LogOperation operation : section.operations()) {
-                    WriterKey key = findWriterKey(operation);
-                    if (key != null) {
-                        writerKeys.add(key);
-                    } else if (operation instanceof LogOperation.TruncateSegment
+                    replayWriter(
+                            operation,
+                            chunk.getHeader().commitTimeMillis(),
+                            key -> writers.computeIfAbsent(key, _ -> new WriterState()));
+                    if (operation instanceof LogOperation.TruncateSegment
                             || operation instanceof LogOperation.DeleteSegment) {
                         batch.putPendingMark(section.segmentId());
                     }
                 }
             }
         }
-        loadSegments(List.copyOf(segmentIds)).values().forEach(segment -> batch.putSegment(segment.toRow()));
-        loadWriters(List.copyOf(writerKeys)).forEach((key, writer) -> batch.putWriter(writer.toRow(key)));
+        mergeStoredWriters(writers);
+        segments.values().forEach(segment -> batch.putSegment(segment.toRow()));
+        writers.forEach((key, writer) -> batch.putWriter(writer.toRow(key)));
         getNameChanges()
                 .forEach((name, segmentId) -> segmentId.ifPresentOrElse(
                         id -> batch.putSegmentName(name, id), () -> batch.deleteSegmentName(name)));

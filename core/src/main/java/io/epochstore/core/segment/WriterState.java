@@ -3,6 +3,7 @@ package io.epochstore.core.segment;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.primitives.Longs;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.log.LogOperation;
@@ -10,7 +11,12 @@ import io.epochstore.core.metadata.WriterRow;
 import java.util.Arrays;
 import java.util.OptionalLong;
 
-/** A writer row with later log operations applied. Serving and replay share the apply methods. Not thread-safe. */
+/**
+ * A writer's deduplication state. Serving and replay share the apply methods. Not thread-safe.
+ *
+ * <p>Replay starts from an empty state, since operations carry their resulting values. An active writer's stored row is
+ * then not needed at all, and a row that expired while its writer was being reopened does no harm.
+ */
 final class WriterState {
     private long generation;
     private long lastSequence;
@@ -18,23 +24,43 @@ final class WriterState {
     private long lastActiveTimeMillis;
 
     /** From {@code startIndex} to {@code endIndex}: the offsets of the retryable appends, up to the last sequence. */
-    private long[] offsets;
+    private long[] offsets = {};
 
     private int startIndex;
     private int endIndex;
 
-    /** Creates the state of a writer that has no row. */
-    WriterState() {
-        offsets = new long[0];
+    /** The lowest sequence that the applied appends allow to be retried. */
+    private long firstRetryableSequence = 1;
+
+    /** Returns whether the operations applied so far leave part of the state to the writer's stored row. */
+    boolean needsStoredRow() {
+        return startIndex == endIndex || firstRetryableSequence <= getSequenceBeforeOffsets();
     }
 
-    WriterState(WriterRow row) {
-        generation = row.generation();
-        lastSequence = row.lastSequence();
-        lastAppendEndOffset = row.lastAppendEndOffset();
-        lastActiveTimeMillis = row.lastActiveTimeMillis();
-        offsets = row.recentOffsets().toArray();
+    /** Completes this state, which needs it, with the {@code row} that precedes all operations applied so far. */
+    void mergeStoredRow(WriterRow row) {
+        if (generation == 0) {
+            generation = row.generation();
+            lastSequence = row.lastSequence();
+            lastActiveTimeMillis = row.lastActiveTimeMillis();
+        }
+        checkState(
+                row.lastSequence() == getSequenceBeforeOffsets(),
+                "the log continues from sequence %s, but the stored row is %s",
+                getSequenceBeforeOffsets(),
+                row);
+        lastAppendEndOffset = Math.max(lastAppendEndOffset, row.lastAppendEndOffset());
+        ImmutableLongArray stored = row.recentOffsets();
+        int keptCount = Math.clamp(row.lastSequence() - firstRetryableSequence + 1, 0, stored.length());
+        offsets = Longs.concat(
+                stored.subArray(stored.length() - keptCount, stored.length()).toArray(),
+                Arrays.copyOfRange(offsets, startIndex, endIndex));
+        startIndex = 0;
         endIndex = offsets.length;
+    }
+
+    private long getSequenceBeforeOffsets() {
+        return lastSequence - (endIndex - startIndex);
     }
 
     void applyOpen(LogOperation.OpenWriter open) {
@@ -56,10 +82,10 @@ final class WriterState {
         lastAppendEndOffset = append.getEndOffset();
         int retryableCount =
                 Math.clamp(lastSequence - append.acknowledgedSequence(), 1, Limits.MAX_UNACKNOWLEDGED_APPENDS);
+        firstRetryableSequence = Math.max(firstRetryableSequence, lastSequence - retryableCount + 1);
         startIndex = Math.max(startIndex, endIndex - retryableCount);
     }
 
-    /** The row may expire while an operation that used it is in the live log, so replay may start without a row. */
     private void continueFrom(long newGeneration, long previousSequence) {
         checkState(
                 generation == 0 || previousSequence == lastSequence,
@@ -70,7 +96,13 @@ final class WriterState {
         lastSequence = previousSequence;
     }
 
-    void setLastActiveTimeMillis(long commitTimeMillis) {
+    /** Applies one of this writer's committed operations. */
+    void replay(LogOperation operation, long commitTimeMillis) {
+        if (operation instanceof LogOperation.AppendData append) {
+            applyAppend(append);
+        } else {
+            applyOpen((LogOperation.OpenWriter) operation);
+        }
         lastActiveTimeMillis = commitTimeMillis;
     }
 

@@ -49,6 +49,7 @@ class AppendTest {
             Container first = cluster.openContainer("a");
             Writer writer = cluster.createSegment(first, "truck");
             cluster.append(first, writer.newAppend(1, "one"));
+            cluster.await(first.checkpointNow());
             cluster.append(first, writer.newAppend(2, "two"));
             cluster.await(first.sealSegment(writer.segmentId()));
             assertThat(cluster.append(first, writer.newAppend(2, "two"))).isEqualTo(3);

@@ -1,0 +1,66 @@
+package io.epochstore.core.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.log.LogOperation;
+import io.epochstore.core.metadata.WriterRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WriterStateTest {
+    private static final WriterKey KEY = new WriterKey(1, new UUID(0, 1));
+
+    @Test
+    void checkpointAtAnyPositionGivesSameRowAsUninterruptedReplay() {
+        for (int maxLag : List.of(1, 3, 50, 1_000_000_000)) {
+            List<LogOperation> operations = generateOperations(new SplittableRandom(maxLag), maxLag);
+            for (int end : List.of(1, 2, 7, 60, operations.size())) {
+                WriterRow expected = replayRange(operations, 0, end).toRow(KEY);
+                for (int checkpoint = 1; checkpoint <= end; checkpoint++) {
+                    WriterState writer = replayRange(operations, checkpoint, end);
+                    if (writer.needsStoredRow()) {
+                        writer.mergeStoredRow(
+                                replayRange(operations, 0, checkpoint).toRow(KEY));
+                    }
+                    assertThat(writer.toRow(KEY)).isEqualTo(expected);
+                }
+            }
+        }
+    }
+
+    @Test
+    void reopenedWriterKeepsItsSequenceWhenItsRowHasExpired() {
+        assertThat(replayRange(List.of(new LogOperation.OpenWriter(1, KEY.writerId(), 9, 100)), 0, 1)
+                        .getLastSequence())
+                .isEqualTo(100);
+    }
+
+    private static List<LogOperation> generateOperations(SplittableRandom random, int maxLag) {
+        List<LogOperation> operations = new ArrayList<>();
+        long generation = 0;
+        long sequence = 0;
+        while (sequence < Limits.MAX_UNACKNOWLEDGED_APPENDS + 100) {
+            if (generation == 0 || random.nextInt(5) == 0) {
+                operations.add(new LogOperation.OpenWriter(1, KEY.writerId(), ++generation, sequence));
+            } else {
+                long acknowledged = Math.max(0, sequence - random.nextInt(maxLag));
+                sequence++;
+                operations.add(new LogOperation.AppendData(
+                        1, KEY.writerId(), generation, sequence, acknowledged, sequence << 31, 10, 0));
+            }
+        }
+        return operations;
+    }
+
+    private static WriterState replayRange(List<LogOperation> operations, int start, int end) {
+        var writer = new WriterState();
+        IntStream.range(start, end).forEach(index -> writer.replay(operations.get(index), index));
+        return writer;
+    }
+}
