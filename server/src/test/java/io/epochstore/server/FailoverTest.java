@@ -3,6 +3,7 @@ package io.epochstore.server;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.layout.EpochKey;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.TakeoverReport;
 import java.io.IOException;
@@ -74,6 +75,15 @@ class FailoverTest {
             assertThat(move.join().getNodeId()).isEqualTo(target);
             assertThat(move.join().getEpoch()).isEqualTo(++expectedEpoch);
         }
+        traffic.verifySegments();
+    }
+
+    @Test
+    void writersAndSubscriptionsOutlastFailedTakeovers() {
+        Route route = cluster.getTopology().getRoutes(0);
+        cluster.rejectNextReads(new EpochKey(0, route.getEpoch()).format(), 3);
+
+        traffic.appendDuring(cluster.getNode(route.getNodeId())::close);
         traffic.verifySegments();
     }
 

@@ -30,15 +30,18 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,6 +57,7 @@ final class TestCluster implements AutoCloseable {
     private final Map<String, Node> nodes = new TreeMap<>();
     private final Set<String> nodesWithoutStore = ConcurrentHashMap.newKeySet();
     private final Set<String> corruptKeys = ConcurrentHashMap.newKeySet();
+    private final Queue<String> rejectedReads = new LinkedBlockingQueue<>();
     private final Path directory;
     private final EpochstoreClient client;
     private EmbeddedZooKeeper zooKeeper;
@@ -125,6 +129,10 @@ final class TestCluster implements AutoCloseable {
         nodesWithoutStore.add(nodeId);
     }
 
+    void rejectNextReads(String key, int readCount) {
+        rejectedReads.addAll(Collections.nCopies(readCount, key));
+    }
+
     void stopZooKeeper() {
         zooKeeper.close();
     }
@@ -160,6 +168,9 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public Optional<ObjectContent> read(String key, ByteRange range) {
+            if (rejectedReads.remove(key)) {
+                throw new ObjectStoreException(ObjectStoreException.Kind.REJECTED, "access to " + key + " is denied");
+            }
             return corruptKeys.contains(key)
                     ? Optional.of(new ObjectContent(Unpooled.wrappedBuffer(new byte[64]), 64))
                     : connectToStore().read(key, range);

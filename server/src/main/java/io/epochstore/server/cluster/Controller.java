@@ -32,6 +32,9 @@ final class Controller {
     private static final Duration COLD_START_QUIET_PERIOD = Duration.ofSeconds(2);
     private static final Duration MAX_COLD_START_DELAY = Duration.ofSeconds(15);
 
+    /** After a cold start or an operator's move, balancing waits this long for loads to settle, or until a join. */
+    private static final Duration BALANCING_DELAY = Duration.ofSeconds(15);
+
     private final long selfIncarnation;
     private final MembershipPolicy membership = new MembershipPolicy();
     private final ContainerTimers handoffTimeouts = new ContainerTimers(Duration.ofSeconds(20));
@@ -43,6 +46,7 @@ final class Controller {
 
     private OptionalLong lastJoinNanos = OptionalLong.empty();
     private OptionalLong coldStartNanos = OptionalLong.empty();
+    private OptionalLong balancingDelayStartNanos = OptionalLong.empty();
 
     private record ReportKey(long member, int containerId) {}
 
@@ -67,7 +71,9 @@ final class Controller {
                 setOwner(entry, entry.getTarget());
             }
         }
-        if (!isColdStartPending(view, liveMembers.keySet(), nowNanos)) {
+        if (isColdStartPending(view, liveMembers.keySet(), nowNanos)) {
+            balancingDelayStartNanos = OptionalLong.of(nowNanos);
+        } else {
             placeContainers(next, liveMembers, nowNanos);
         }
         if (next.build().equals(view.assignment())) {
@@ -139,6 +145,9 @@ final class Controller {
                 entry.setPinned(false);
             }
         } else {
+            if (entry.getPinned()) {
+                balancingDelayStartNanos = OptionalLong.of(nowNanos);
+            }
             pinTimeouts.clear(containerId);
             moveCooldowns.restart(containerId, nowNanos);
             if (handoffTimeouts.pollExpired(containerId, nowNanos)) {
@@ -157,25 +166,33 @@ final class Controller {
                 .count();
         if (alreadyLiveCount < liveMembers.size()) {
             lastJoinNanos = OptionalLong.of(nowNanos);
+            balancingDelayStartNanos = OptionalLong.empty();
         }
-        if (lastJoinNanos.isEmpty() || nowNanos - lastJoinNanos.getAsLong() >= COLD_START_QUIET_PERIOD.toNanos()) {
+        if (!isWithin(COLD_START_QUIET_PERIOD, lastJoinNanos, nowNanos)) {
             coldStartNanos = OptionalLong.empty();
         } else if (coldStartNanos.isEmpty()
                 && view.assignment().getContainersList().stream()
                         .noneMatch(entry -> liveMembers.contains(entry.getOwner()))) {
             coldStartNanos = OptionalLong.of(nowNanos);
         }
-        return coldStartNanos.isPresent() && nowNanos - coldStartNanos.getAsLong() < MAX_COLD_START_DELAY.toNanos();
+        return isWithin(MAX_COLD_START_DELAY, coldStartNanos, nowNanos);
+    }
+
+    private static boolean isWithin(Duration duration, OptionalLong startNanos, long nowNanos) {
+        return startNanos.isPresent() && nowNanos - startNanos.getAsLong() < duration.toNanos();
     }
 
     private void placeContainers(Assignment.Builder next, Map<Long, Availability> liveMembers, long nowNanos) {
+        boolean balancing = !isWithin(BALANCING_DELAY, balancingDelayStartNanos, nowNanos);
         List<ContainerPlacement> current = new ArrayList<>();
         for (ContainerEntry.Builder entry : next.getContainersBuilderList()) {
             int containerId = current.size();
             HostedContainer report = latestReports.get(containerId);
             long load = report == null ? entry.getLoadBytesPerSecond() : report.getLoadBytesPerSecond();
-            boolean movable =
-                    entry.getServing() && !entry.getPinned() && !moveCooldowns.isRunning(containerId, nowNanos);
+            boolean movable = balancing
+                    && entry.getServing()
+                    && !entry.getPinned()
+                    && !moveCooldowns.isRunning(containerId, nowNanos);
             current.add(new ContainerPlacement(
                     containerId,
                     entry.getOwner(),
@@ -188,7 +205,9 @@ final class Controller {
             if (placement.owner() != entry.getOwner()) {
                 setOwner(entry, placement.owner());
             }
-            entry.setTarget(placement.target());
+            if (placement.target() != entry.getTarget()) {
+                entry.setTarget(placement.target()).setPinned(false);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.FencedException;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.TakeoverReport;
@@ -21,6 +22,7 @@ import io.epochstore.server.cluster.ClusterView;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -211,6 +213,9 @@ final class ContainerSupervisor {
     private Termination runInstance(Container container) {
         try {
             takeOver(container);
+        } catch (StatusRuntimeException | FencedException | CancellationException _) {
+            // An abandoned handoff is not a failure of the container, so callers must keep retrying.
+            container.close();
         } catch (RuntimeException failure) {
             // A failed prefetch leaves the instance running, whereas a failed open terminates it with the cause.
             boolean prefetchFailed = container.getStatus().state() == ContainerStatus.State.NEW;
@@ -289,7 +294,9 @@ final class ContainerSupervisor {
     private void recordOpenFailure(Throwable cause) {
         LOG.error("Container {} failed to open: {}", containerId, cause.toString());
         openFailure = new RequestException(
-                cause instanceof CorruptObjectException ? ErrorReason.DATA_CORRUPTED : ErrorReason.INTERNAL,
+                cause instanceof CorruptObjectException
+                        ? ErrorReason.DATA_CORRUPTED
+                        : ErrorReason.CONTAINER_UNAVAILABLE,
                 "container " + containerId + " failed to open: " + cause.getMessage());
     }
 

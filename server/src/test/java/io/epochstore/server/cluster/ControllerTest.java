@@ -101,7 +101,10 @@ class ControllerTest {
     @Test
     void pinnedContainersStayUntilPinExpires() {
         moveAllContainers(2);
-        runForSeconds(590);
+        runForSeconds(10);
+        assertThat(countContainers(2)).isEqualTo(CONTAINER_COUNT);
+
+        runForSeconds(580);
         assertThat(countContainers(2)).isEqualTo(8);
 
         runForSeconds(20);
