@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The result of a benchmark run.
  *
  * @param fields the flat JSON object that {@code docs/benchmark.md} defines; an unmeasured figure is null
- * @param violationExamples the first few violations of each kind
+ * @param violationExamples the first few violations of each message pattern
  * @param invalidReasons why the performance figures do not count; empty if they do
  */
 public record Report(

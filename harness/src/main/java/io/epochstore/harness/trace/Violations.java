@@ -1,18 +1,23 @@
 package io.epochstore.harness.trace;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts violations, and keeps and logs the first few of each kind. Thread-safe. */
+/** Counts violations, and keeps and logs the first few of each message pattern. Thread-safe. */
 public final class Violations {
     private static final Logger LOG = LoggerFactory.getLogger(Violations.class);
-    private static final int EXAMPLES_PER_KIND = 10;
+    private static final Pattern NUMBER = Pattern.compile("\\p{XDigit}*\\d\\p{XDigit}*");
+    private static final int EXAMPLES_PER_PATTERN = 3;
+    private static final int MAX_EXAMPLES = 100;
 
     /** An immutable copy of the state. */
     public record Summary(Map<ViolationKind, Long> counts, List<String> examples) {
@@ -23,11 +28,15 @@ public final class Violations {
 
     private final Map<ViolationKind, Long> counts = new EnumMap<>(ViolationKind.class);
     private final List<String> examples = new ArrayList<>();
+    private final Multiset<String> patterns = HashMultiset.create();
 
     @FormatMethod
     public synchronized void add(ViolationKind kind, String format, Object... arguments) {
-        if (counts.merge(kind, 1L, Long::sum) <= EXAMPLES_PER_KIND) {
-            String example = kind + ": " + String.format(format, arguments);
+        counts.merge(kind, 1L, Long::sum);
+        String example = kind + ": " + String.format(format, arguments);
+        // Limiting each pattern keeps one frequent cause from hiding the others.
+        if (examples.size() < MAX_EXAMPLES
+                && patterns.add(NUMBER.matcher(example).replaceAll(""), 1) < EXAMPLES_PER_PATTERN) {
             examples.add(example);
             LOG.error("Violation {}", example);
         }
