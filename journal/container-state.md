@@ -37,6 +37,9 @@ run. The two versions ran side by side on 32 cores at a load average of 45 to 80
 | Segment by segment, after reading every writer's row | 132,915; 128,468; 129,143 |
 | In log order, reading a writer's row only if the log does not determine it | 139,320; 142,222; 150,496 |
 
+The code keeps the single pass, but reads every writer's row again because of the open token (below); that combination was
+not measured.
+
 The target of 200,000 for a whole node is not reached. In a profile of the first version, 29% of the Java samples were in
 checkpoint replay, 21% in assembling log chunks, 12% in composing packs, 9% in row cache lookups and 9% in the state
 machine. With fewer than two appends per segment in a log chunk, per-segment objects cost about as much as per-append ones.
@@ -49,6 +52,9 @@ Headers held as primitive arrays would shrink the first three; that has not been
 - `OpenWriter` first logged only the generation. If the writer's row expired while that operation was in the live log,
   replay gave last sequence 0, and the client's next append would be a gap forever. Found by reasoning; the operation now
   carries the sequence. For the same reason generations come from a container-wide counter.
+- In `zombie.json`, an abandoned `OpenWriter` attempt committed after its retry and fenced its own client. The request now
+  has a token, which the log and the row keep. Letting the client choose the generation would have needed no format change,
+  but a delayed attempt could then revive a fenced process, whose appends would be taken for duplicates.
 - An append was charged its payload plus 128 bytes, about its heap size. But the budget is sized for direct memory, and
   is larger than the heap: tiny appends during a stalled checkpoint would have exhausted the heap. The charge is 768 bytes.
 - Every container was limited to three quarters of the budget, while writers are slowed only at the whole budget. A

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Opens writers in one batch per container and linger interval. Its state is confined to the event loop. */
 final class WriterOpener {
-    /** One retryable item repeats the whole batch. That is harmless, because no generation of it is in use yet. */
+    /** One retryable item repeats the whole batch. That is harmless, because its token makes it idempotent. */
     private static final UnaryMethod<OpenWriterRequest, OpenWriterResponse> OPEN_WRITER = UnaryMethod.ofMutation(
             SegmentServiceGrpc.getOpenWriterMethod(),
             response -> response.getRepliesList().stream()
@@ -70,6 +70,7 @@ final class WriterOpener {
     private void sendBatch(List<PendingOpen> batch) {
         OpenWriterRequest request = OpenWriterRequest.newBuilder()
                 .addAllWriters(Lists.transform(batch, PendingOpen::item))
+                .setOpenToken(UUID.randomUUID().getLeastSignificantBits())
                 .build();
         UnaryOperation.send(
                         transport,

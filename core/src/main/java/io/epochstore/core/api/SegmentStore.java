@@ -17,8 +17,16 @@ public interface SegmentStore {
      */
     CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention, long creationToken);
 
-    /** Starts a new generation of each writer, which fences its earlier ones. Results are in request order. */
-    CompletableFuture<List<Outcome<OpenedWriter>>> openWriters(List<WriterKey> writers);
+    /** Starts a new generation of each writer, which fences its earlier ones. Results are in request order.
+     *
+     * @param openToken 0, or a random value that all attempts of one request share. A writer whose current generation has this token keeps it, so a delayed attempt cannot fence its own retry
+     */
+    CompletableFuture<List<Outcome<OpenedWriter>>> openWriters(List<WriterKey> writers, long openToken);
+
+    /** Opens writers without a token, for a caller that makes only one attempt. */
+    default CompletableFuture<List<Outcome<OpenedWriter>>> openWriters(List<WriterKey> writers) {
+        return openWriters(writers, 0);
+    }
 
     /**
      * Applies each append exactly once and returns the offsets in request order; a retry returns the original offset.

@@ -40,8 +40,8 @@ final class SegmentContainer implements Container {
     }
 
     @Override
-    public CompletableFuture<List<Outcome<OpenedWriter>>> openWriters(List<WriterKey> writers) {
-        return submitCommand(new OpenWritersCommand(writers));
+    public CompletableFuture<List<Outcome<OpenedWriter>>> openWriters(List<WriterKey> writers, long openToken) {
+        return submitCommand(new OpenWritersCommand(writers, openToken));
     }
 
     @Override

@@ -143,7 +143,8 @@ final class LogCodec {
                 writer.writeByte(OPEN_WRITER)
                         .writeUuid(open.writerId())
                         .writeVarLong(open.generation())
-                        .writeVarLong(open.lastSequence());
+                        .writeVarLong(open.lastSequence())
+                        .writeLong(open.openToken());
             case SealSegment _ -> writer.writeByte(SEAL_SEGMENT);
             case TruncateSegment truncate -> writer.writeByte(TRUNCATE_SEGMENT).writeVarLong(truncate.startOffset());
             case DeleteSegment delete -> writer.writeByte(DELETE_SEGMENT).writeString(delete.name());
@@ -167,7 +168,8 @@ final class LogCodec {
             case CREATE_SEGMENT ->
                 new CreateSegment(segmentId, reader.readString(), readRetention(reader), reader.readLong());
             case OPEN_WRITER ->
-                new OpenWriter(segmentId, reader.readUuid(), reader.readVarLong(), reader.readVarLong());
+                new OpenWriter(
+                        segmentId, reader.readUuid(), reader.readVarLong(), reader.readVarLong(), reader.readLong());
             case SEAL_SEGMENT -> new SealSegment(segmentId);
             case TRUNCATE_SEGMENT -> new TruncateSegment(segmentId, reader.readVarLong());
             case DELETE_SEGMENT -> new DeleteSegment(segmentId, reader.readString());

@@ -12,7 +12,8 @@ public sealed interface LogOperation {
             implements LogOperation {}
 
     /** Starts a generation of a writer, which fences its earlier generations and continues after {@code lastSequence}. */
-    record OpenWriter(long segmentId, UUID writerId, long generation, long lastSequence) implements LogOperation {}
+    record OpenWriter(long segmentId, UUID writerId, long generation, long lastSequence, long openToken)
+            implements LogOperation {}
 
     /**
      * Appends {@code length} bytes at the segment offset {@code offset}.

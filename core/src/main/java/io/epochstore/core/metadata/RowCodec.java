@@ -93,6 +93,7 @@ final class RowCodec {
         ImmutableLongArray offsets = writer.recentOffsets();
         BinaryWriter value = new BinaryWriter()
                 .writeVarLong(writer.generation())
+                .writeLong(writer.openToken())
                 .writeVarLong(writer.lastSequence())
                 .writeVarLong(writer.lastActiveTimeMillis())
                 .writeVarLong(writer.lastAppendEndOffset())
@@ -111,6 +112,7 @@ final class RowCodec {
                         Table.decodeField(key, 0),
                         new UUID(Table.decodeField(key, 1), Table.decodeField(key, 2)),
                         value.readVarLong(),
+                        value.readLong(),
                         value.readVarLong(),
                         value.readVarLong(),
                         value.readVarLong(),

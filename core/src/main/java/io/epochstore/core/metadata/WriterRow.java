@@ -7,6 +7,7 @@ import java.util.UUID;
 /**
  * The deduplication state of one writer of one segment.
  *
+ * @param openToken identifies the request that started {@code generation}, or 0
  * @param lastSequence the sequence of the last append, or 0
  * @param lastActiveTimeMillis the commit time of the writer's last operation
  * @param lastAppendEndOffset the end of the last append, or 0
@@ -16,6 +17,7 @@ public record WriterRow(
         long segmentId,
         UUID writerId,
         long generation,
+        long openToken,
         long lastSequence,
         long lastActiveTimeMillis,
         long lastAppendEndOffset,

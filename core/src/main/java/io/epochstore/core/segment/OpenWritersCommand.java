@@ -11,9 +11,11 @@ import java.util.List;
 /** Starts a new generation of each writer of a batch. */
 public final class OpenWritersCommand extends Command<List<Outcome<OpenedWriter>>> {
     private final List<WriterKey> keys;
+    private final long openToken;
 
-    public OpenWritersCommand(List<WriterKey> keys) {
+    public OpenWritersCommand(List<WriterKey> keys, long openToken) {
         this.keys = List.copyOf(keys);
+        this.openToken = openToken;
     }
 
     @Override
@@ -35,7 +37,7 @@ public final class OpenWritersCommand extends Command<List<Outcome<OpenedWriter>
         List<Outcome<OpenedWriter>> outcomes = new ArrayList<>(keys.size());
         for (WriterKey key : keys) {
             try {
-                outcomes.add(new Outcome.Success<>(machine.openWriter(key, serial)));
+                outcomes.add(new Outcome.Success<>(machine.openWriter(key, openToken, serial)));
             } catch (ContainerException rejection) {
                 outcomes.add(toFailure(rejection));
             }

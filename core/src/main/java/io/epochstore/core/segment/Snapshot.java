@@ -148,11 +148,8 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     private void mergeStoredWriters(Map<WriterKey, WriterState> writers) {
-        List<WriterKey> keys = writers.entrySet().stream()
-                .filter(entry -> entry.getValue().needsStoredRow())
-                .map(Map.Entry::getKey)
-                .toList();
-        for (Optional<WriterRow> found : tables.getWriters(keys)) {
+
+        for (Optional<WriterRow> found : tables.getWriters(List.copyOf(writers.keySet()))) {
             found.ifPresent(row -> requireNonNull(writers.get(row.getKey())).mergeStoredRow(row));
         }
     }

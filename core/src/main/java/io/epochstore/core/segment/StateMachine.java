@@ -121,11 +121,15 @@ final class StateMachine {
     }
 
     /** Succeeds on a sealed segment too, so that a restarted client can learn which of its appends were applied. */
-    OpenedWriter openWriter(WriterKey key, long commandSerial) {
+    OpenedWriter openWriter(WriterKey key, long openToken, long commandSerial) {
         SegmentState segment = requireSegment(key.segmentId(), commandSerial);
         RowCache.Entry<WriterKey, WriterState> entry = pinWriter(key, commandSerial);
         WriterState writer = Objects.requireNonNullElseGet(entry.getValue(), WriterState::new);
-        var open = new LogOperation.OpenWriter(segment.getId(), key.writerId(), nextSerial++, writer.getLastSequence());
+        if (openToken != 0 && openToken == writer.getOpenToken()) {
+            return new OpenedWriter(writer.getGeneration(), writer.getLastSequence());
+        }
+        var open = new LogOperation.OpenWriter(
+                segment.getId(), key.writerId(), nextSerial++, writer.getLastSequence(), openToken);
         writer.applyOpen(open);
         entry.setValue(writer);
         log.addOperation(open, MemoryAccount.OPERATION_BYTES);

@@ -14,12 +14,17 @@ import java.util.OptionalLong;
 /**
  * A writer's deduplication state. Serving and replay share the apply methods. Not thread-safe.
  *
- * <p>Replay starts from an empty state, since operations carry their resulting values. An active writer's stored row is
- * then not needed at all, and a row that expired while its writer was being reopened does no harm.
+ * <p>Replay starts from an empty state, since operations carry their resulting values. The stored row is merged
+ * afterwards, so a row that expired while its writer was being reopened does no harm.
  */
 final class WriterState {
     private long generation;
+
+    /** Empty until the operation or row that holds the token of {@code generation} is applied. */
+    private OptionalLong openToken = OptionalLong.empty();
+
     private long lastSequence;
+    private long appliedAppendCount;
     private long lastAppendEndOffset;
     private long lastActiveTimeMillis;
 
@@ -32,12 +37,7 @@ final class WriterState {
     /** The lowest sequence that the applied appends allow to be retried. */
     private long firstRetryableSequence = 1;
 
-    /** Returns whether the operations applied so far leave part of the state to the writer's stored row. */
-    boolean needsStoredRow() {
-        return startIndex == endIndex || firstRetryableSequence <= getSequenceBeforeOffsets();
-    }
-
-    /** Completes this state, which needs it, with the {@code row} that precedes all operations applied so far. */
+    /** Completes this state with the {@code row} that precedes all operations applied so far. */
     void mergeStoredRow(WriterRow row) {
         if (generation == 0) {
             generation = row.generation();
@@ -45,11 +45,12 @@ final class WriterState {
             lastActiveTimeMillis = row.lastActiveTimeMillis();
         }
         checkState(
-                row.lastSequence() == getSequenceBeforeOffsets(),
+                row.lastSequence() == lastSequence - appliedAppendCount,
                 "the log continues from sequence %s, but the stored row is %s",
-                getSequenceBeforeOffsets(),
+                lastSequence - appliedAppendCount,
                 row);
         lastAppendEndOffset = Math.max(lastAppendEndOffset, row.lastAppendEndOffset());
+        openToken = OptionalLong.of(openToken.orElse(row.openToken()));
         ImmutableLongArray stored = row.recentOffsets();
         int keptCount = Math.clamp(row.lastSequence() - firstRetryableSequence + 1, 0, stored.length());
         offsets = Longs.concat(
@@ -59,12 +60,9 @@ final class WriterState {
         endIndex = offsets.length;
     }
 
-    private long getSequenceBeforeOffsets() {
-        return lastSequence - (endIndex - startIndex);
-    }
-
     void applyOpen(LogOperation.OpenWriter open) {
         continueFrom(open.generation(), open.lastSequence());
+        openToken = OptionalLong.of(open.openToken());
     }
 
     void applyAppend(LogOperation.AppendData append) {
@@ -79,6 +77,7 @@ final class WriterState {
         }
         offsets[endIndex++] = append.offset();
         lastSequence = append.sequence();
+        appliedAppendCount++;
         lastAppendEndOffset = append.getEndOffset();
         int retryableCount =
                 Math.clamp(lastSequence - append.acknowledgedSequence(), 1, Limits.MAX_UNACKNOWLEDGED_APPENDS);
@@ -110,6 +109,10 @@ final class WriterState {
         return generation;
     }
 
+    long getOpenToken() {
+        return openToken.orElse(0);
+    }
+
     long getLastSequence() {
         return lastSequence;
     }
@@ -127,6 +130,7 @@ final class WriterState {
                 key.segmentId(),
                 key.writerId(),
                 generation,
+                getOpenToken(),
                 lastSequence,
                 lastActiveTimeMillis,
                 lastAppendEndOffset,

@@ -9,6 +9,7 @@ import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.segment.CommitSettings;
 import io.netty.buffer.Unpooled;
@@ -64,6 +65,32 @@ class AppendTest {
             cluster.assertFailure(ErrorCode.WRITER_FENCED, cluster.startAppend(third, writer.newAppend(2, "two")));
             cluster.assertFailure(ErrorCode.SEGMENT_SEALED, cluster.startAppend(third, reopened.newAppend(3, "x")));
             assertThat(cluster.readAll(third, writer)).isEqualTo("onetwo");
+        });
+    }
+
+    @Test
+    void delayedOpenAttemptDoesNotFenceItsRetryOrReviveFencedGeneration() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            var key = new WriterKey(cluster.createSegment(first, "truck").segmentId(), new UUID(5, 5));
+            long generation = cluster.await(first.openWriters(List.of(key), -7))
+                    .getFirst()
+                    .getOrThrow()
+                    .generation();
+            var writer = new Writer(key.segmentId(), key.writerId(), generation);
+
+            Container second = cluster.openContainer("b");
+            cluster.await(second.openWriters(List.of(key), -7));
+            cluster.append(second, writer.newAppend(1, "one"));
+            cluster.await(second.checkpointNow());
+
+            Container third = cluster.openContainer("c");
+            cluster.await(third.openWriters(List.of(key), -7));
+            assertThat(cluster.append(third, writer.newAppend(2, "two"))).isEqualTo(3);
+
+            cluster.await(third.openWriters(List.of(key), 8));
+            cluster.await(third.openWriters(List.of(key), -7));
+            cluster.assertFailure(ErrorCode.WRITER_FENCED, cluster.startAppend(third, writer.newAppend(3, "x")));
         });
     }
 

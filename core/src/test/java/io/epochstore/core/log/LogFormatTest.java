@@ -63,7 +63,7 @@ class LogFormatTest {
     void operationsRoundTripInSegmentOrder(@ForAll @LongRange(max = 1L << 62) long number) {
         var retention = new RetentionPolicy(number, number / 2);
         List<LogOperation> operations = List.of(
-                new LogOperation.OpenWriter(number, WRITER_ID, number, number / 3),
+                new LogOperation.OpenWriter(number, WRITER_ID, number, number / 3, -number),
                 new LogOperation.SetRetention(number, retention),
                 new LogOperation.TruncateSegment(number, number / 5),
                 new LogOperation.SealSegment(number),

@@ -76,6 +76,7 @@ class MetadataBenchmark {
                         writer % SEGMENT_COUNT,
                         new UUID(Long.reverse(writer), writer),
                         1,
+                        writer,
                         checkpoint,
                         START_TIME_MILLIS,
                         1L << 40,

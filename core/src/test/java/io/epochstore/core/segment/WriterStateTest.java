@@ -24,10 +24,8 @@ class WriterStateTest {
                 WriterRow expected = replayRange(operations, 0, end).toRow(KEY);
                 for (int checkpoint = 1; checkpoint <= end; checkpoint++) {
                     WriterState writer = replayRange(operations, checkpoint, end);
-                    if (writer.needsStoredRow()) {
-                        writer.mergeStoredRow(
-                                replayRange(operations, 0, checkpoint).toRow(KEY));
-                    }
+
+                    writer.mergeStoredRow(replayRange(operations, 0, checkpoint).toRow(KEY));
                     assertThat(writer.toRow(KEY)).isEqualTo(expected);
                 }
             }
@@ -36,7 +34,7 @@ class WriterStateTest {
 
     @Test
     void reopenedWriterKeepsItsSequenceWhenItsRowHasExpired() {
-        assertThat(replayRange(List.of(new LogOperation.OpenWriter(1, KEY.writerId(), 9, 100)), 0, 1)
+        assertThat(replayRange(List.of(new LogOperation.OpenWriter(1, KEY.writerId(), 9, 100, 0)), 0, 1)
                         .getLastSequence())
                 .isEqualTo(100);
     }
@@ -47,7 +45,8 @@ class WriterStateTest {
         long sequence = 0;
         while (sequence < Limits.MAX_UNACKNOWLEDGED_APPENDS + 100) {
             if (generation == 0 || random.nextInt(5) == 0) {
-                operations.add(new LogOperation.OpenWriter(1, KEY.writerId(), ++generation, sequence));
+                operations.add(
+                        new LogOperation.OpenWriter(1, KEY.writerId(), ++generation, sequence, random.nextLong(3)));
             } else {
                 long acknowledged = Math.max(0, sequence - random.nextInt(maxLag));
                 sequence++;

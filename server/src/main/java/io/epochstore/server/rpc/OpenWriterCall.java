@@ -50,7 +50,7 @@ final class OpenWriterCall {
                 .toList();
         router.dispatchRequest(
                 containerId,
-                container -> container.openWriters(writers),
+                container -> container.openWriters(writers, request.getOpenToken()),
                 outcomes -> addReplies(itemIndexes, position -> toReply(containerId, outcomes.get(position))),
                 error -> addReplies(
                         itemIndexes, _ -> OpenWriterReply.newBuilder().setError(error)));
