@@ -25,11 +25,11 @@ record AuditState(List<Stage> stages, Rotation rotation) {
     }
 
     /**
-     * The position of the listing of all epochs.
+     * The position of the listing of all keys of the container.
      *
-     * @param listCursor the store's cursor within the prefix of {@code epoch}, or null at its start
+     * @param listCursor the store's cursor, or null at the start of a listing
      */
-    record Rotation(long epoch, @Nullable String listCursor, long dueTimeMillis) {}
+    record Rotation(@Nullable String listCursor, long dueTimeMillis) {}
 
     AuditState {
         stages = List.copyOf(stages);
@@ -47,7 +47,6 @@ record AuditState(List<Stage> stages, Rotation rotation) {
                         (stage, writer) -> writer.writeVarLong(stage.auditedEpoch)
                                 .writeVarLong(stage.scheduledEpoch)
                                 .writeLong(stage.dueTimeMillis))
-                .writeVarLong(rotation.epoch)
                 .writeString(Strings.nullToEmpty(rotation.listCursor))
                 .writeLong(rotation.dueTimeMillis)
                 .toByteArray();
@@ -57,7 +56,7 @@ record AuditState(List<Stage> stages, Rotation rotation) {
         var reader = new BinaryReader("audit state row", bytes);
         var state = new AuditState(
                 reader.readList(stage -> new Stage(stage.readVarLong(), stage.readVarLong(), stage.readLong())),
-                new Rotation(reader.readVarLong(), Strings.emptyToNull(reader.readString()), reader.readLong()));
+                new Rotation(Strings.emptyToNull(reader.readString()), reader.readLong()));
         reader.expectEnd();
         return state;
     }

@@ -49,8 +49,7 @@ final class Auditor {
     void auditEpochs(long minimumEpoch) {
         loop.runExclusively(() -> {
             if (minimumEpoch <= Format.FIRST_EPOCH) {
-                scanner.auditPrefix(
-                        ChunkKey.formatContainerPrefix(context.store().containerId()));
+                scanner.auditPrefix(formatContainerPrefix());
             } else {
                 forEachEpoch(minimumEpoch, getOwnEpoch(), epoch -> scanner.auditPrefix(formatEpochPrefix(epoch)));
             }
@@ -61,8 +60,7 @@ final class Auditor {
         Optional<AuditState> stored = context.host()
                 .readDurable(version -> version.metadata().getAuditState())
                 .map(AuditState::decode);
-        AuditState state =
-                stored.orElseGet(() -> new AuditState(List.of(), scheduleRotation(Format.FIRST_EPOCH, null)));
+        AuditState state = stored.orElseGet(() -> new AuditState(List.of(), scheduleRotation(null)));
         List<Duration> delays = settings.fencedEpochAuditDelays();
         var next = new AuditState(
                 IntStream.range(0, delays.size())
@@ -100,32 +98,31 @@ final class Auditor {
         if (!isDue(rotation.dueTimeMillis(), settings.auditRotationInterval())) {
             return rotation;
         }
-        long epoch = rotation.epoch();
-        String cursor = rotation.listCursor();
-        for (int pageCount = 0; pageCount < ROTATION_PAGES_PER_STEP && epoch <= getOwnEpoch(); pageCount++) {
-            cursor = auditRotationPage(formatEpochPrefix(epoch), cursor);
-            if (cursor == null) {
-                epoch++;
-            }
+        // System chunks are collected within seconds, so a delayed duplicate PUT can re-create one without any
+        // takeover.
+        scanner.auditSystemSegments(getOwnEpoch());
+        String cursor = auditRotationPage(rotation.listCursor());
+        for (int pageCount = 1; pageCount < ROTATION_PAGES_PER_STEP && cursor != null; pageCount++) {
+            cursor = auditRotationPage(cursor);
         }
-        return scheduleRotation(epoch > getOwnEpoch() ? Format.FIRST_EPOCH : epoch, cursor);
+        return scheduleRotation(cursor);
     }
 
-    private @Nullable String auditRotationPage(String prefix, @Nullable String cursor) {
+    private @Nullable String auditRotationPage(@Nullable String cursor) {
+        String prefix = formatContainerPrefix();
         try {
             return scanner.auditPage(prefix, cursor);
         } catch (ObjectStoreException failure) {
             if (cursor == null || failure.isRetryable()) {
                 throw failure;
             }
-            // A store may reject an old cursor. Only this epoch's listing starts again.
+            // A store may reject an old cursor.
             return scanner.auditPage(prefix, null);
         }
     }
 
-    private Rotation scheduleRotation(long epoch, @Nullable String cursor) {
+    private Rotation scheduleRotation(@Nullable String cursor) {
         return new Rotation(
-                epoch,
                 cursor,
                 context.getTimeMillis() + settings.auditRotationInterval().toMillis());
     }
@@ -144,6 +141,10 @@ final class Auditor {
                 MAX_CONCURRENT_EPOCHS,
                 LongStream.rangeClosed(firstEpoch, lastEpoch).boxed().toList(),
                 action);
+    }
+
+    private String formatContainerPrefix() {
+        return ChunkKey.formatContainerPrefix(context.store().containerId());
     }
 
     private String formatEpochPrefix(long epoch) {

@@ -36,13 +36,7 @@ final class OrphanScanner {
      * pending at the takeover, and the next epoch's record names those, so they are probed by key.
      */
     void auditFencedEpoch(long epoch) {
-        String epochPrefix = ChunkKey.formatEpochPrefix(store.containerId(), epoch);
-        Parallel.forEach(
-                context.getScheduler(),
-                "audit-list",
-                SYSTEM_SEGMENT_PREFIXES.size(),
-                SYSTEM_SEGMENT_PREFIXES,
-                prefix -> auditPrefix(epochPrefix + prefix));
+        auditSystemSegments(epoch);
         List<String> intendedKeys = KeyClassifier.readSuccessorRecord(store, epoch).snapshot().garbage().stream()
                 .map(GarbageRange::firstKey)
                 .filter(key -> key instanceof SegmentChunkKey && key.epoch() == epoch)
@@ -55,6 +49,17 @@ final class OrphanScanner {
                 intendedKeys,
                 key -> Optional.of(key).filter(store.objects()::exists));
         markOrphans(storedKeys.stream().flatMap(Optional::stream).toList());
+    }
+
+    /** Audits the log, journal, packs and tables that {@code epoch} wrote. */
+    void auditSystemSegments(long epoch) {
+        String epochPrefix = ChunkKey.formatEpochPrefix(store.containerId(), epoch);
+        Parallel.forEach(
+                context.getScheduler(),
+                "audit-list",
+                SYSTEM_SEGMENT_PREFIXES.size(),
+                SYSTEM_SEGMENT_PREFIXES,
+                prefix -> auditPrefix(epochPrefix + prefix));
     }
 
     void auditPrefix(String prefix) {

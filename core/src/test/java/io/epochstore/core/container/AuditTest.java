@@ -11,6 +11,7 @@ import io.epochstore.simulator.StoreRequest.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,17 +141,43 @@ class AuditTest {
                 List.of(),
                 defaults.auditRotationInterval());
         runScenario(ContainerConfig.DEFAULT.withGc(rotationOnly), cluster -> {
-            String orphan = "c3/E5/segment/900/O0-0";
-            addObjects(cluster, List.of(orphan));
+            String orphan = "c3/E1/segment/900/O0-0";
             for (int epoch = 1; epoch <= 20; epoch++) {
+                if (epoch == 12) {
+                    addObjects(cluster, List.of(orphan));
+                }
                 Container container = cluster.openContainer("a");
                 cluster.sleepMillis(
                         defaults.auditRotationInterval().dividedBy(4).toMillis());
                 container.close();
             }
-
             assertThat(cluster.findKeys(orphan)).isEmpty();
-            assertThat(cluster.store.getRequestCount(Operation.LIST)).isLessThanOrEqualTo(10);
+            // Each of the five steps lists four system segments and one page of the rotation.
+            assertThat(cluster.store.getRequestCount(Operation.LIST)).isLessThanOrEqualTo(25);
+        });
+    }
+
+    @Test
+    void lateDuplicateInTheOwnEpochDoesNotWaitForTheRotation() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "data"));
+            cluster.await(container.compactNow());
+            cluster.await(container.collectNow());
+            // These sort first, and occupy the rotation for several steps.
+            addObjects(
+                    cluster,
+                    IntStream.range(0, 10_000).mapToObj(index -> "c3/A" + index).toList());
+            List<String> duplicates = List.of("c3/E1/log/O0", "c3/E1/pack/O0");
+            assertThat(cluster.findKeys("/E1/")).doesNotContainAnyElementsOf(duplicates);
+            addObjects(cluster, duplicates);
+
+            cluster.sleepMillis(
+                    GcSettings.DEFAULT.auditRotationInterval().plusMinutes(1).toMillis());
+
+            assertThat(cluster.findKeys("/E1/")).doesNotContainAnyElementsOf(duplicates);
+            assertThat(cluster.readAll(container, writer)).isEqualTo("data");
         });
     }
 
