@@ -13,7 +13,6 @@ import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.RunMaintenanceRequest;
 import io.epochstore.protocol.v1.SetRetentionPausedRequest;
-import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +27,20 @@ public final class AdminClient {
                     AdminServiceGrpc.getGetClusterStatusMethod(), response -> ErrorDetail.getDefaultInstance());
     private static final UnaryMethod<GetNodeStatusRequest, NodeReport> GET_NODE_STATUS = UnaryMethod.ofQuery(
             AdminServiceGrpc.getGetNodeStatusMethod(), response -> ErrorDetail.getDefaultInstance());
-    private static final UnaryMethod<MoveContainerRequest, MoveContainerResponse> MOVE =
-            UnaryMethod.ofMutation(AdminServiceGrpc.getMoveContainerMethod(), MoveContainerResponse::getError);
+    private static final UnaryMethod<MoveContainerRequest, MoveContainerResponse> MOVE = UnaryMethod.ofMutation(
+                    AdminServiceGrpc.getMoveContainerMethod(), MoveContainerResponse::getError)
+            .withVersionCheck(VersionCheck.ofRepeatable((request, version) ->
+                    request.toBuilder().setExpectedVersion(version).build()));
+    private static final UnaryMethod<DrainNodeRequest, AdminResponse> DRAIN = UnaryMethod.ofMutation(
+                    AdminServiceGrpc.getDrainNodeMethod(), AdminResponse::getError)
+            .withVersionCheck(VersionCheck.ofOverwrite((request, version) ->
+                    request.toBuilder().setExpectedVersion(version).build()));
+    private static final UnaryMethod<SetRetentionPausedRequest, AdminResponse> SET_RETENTION_PAUSED =
+            UnaryMethod.ofMutation(AdminServiceGrpc.getSetRetentionPausedMethod(), AdminResponse::getError)
+                    .withVersionCheck(VersionCheck.ofOverwrite((request, version) ->
+                            request.toBuilder().setExpectedVersion(version).build()));
+    private static final UnaryMethod<RunMaintenanceRequest, AdminResponse> RUN_MAINTENANCE =
+            UnaryMethod.ofMutation(AdminServiceGrpc.getRunMaintenanceMethod(), AdminResponse::getError);
 
     private final Transport transport;
     private final RoutingTable routes;
@@ -76,6 +87,7 @@ public final class AdminClient {
         MoveContainerRequest request = MoveContainerRequest.newBuilder()
                 .setContainerId(containerId)
                 .setTargetNodeId(targetNodeId)
+                .setExpectedVersion(0)
                 .build();
         return sendRequest(() -> anyNode, MOVE, request, requestTimeout).thenApply(MoveContainerResponse::getRoute);
     }
@@ -84,14 +96,14 @@ public final class AdminClient {
     public CompletableFuture<Void> drainNode(String nodeId) {
         DrainNodeRequest request =
                 DrainNodeRequest.newBuilder().setNodeId(nodeId).build();
-        return sendCommand(() -> anyNode, AdminServiceGrpc.getDrainNodeMethod(), request, maintenanceTimeout);
+        return sendCommand(() -> anyNode, DRAIN, request, maintenanceTimeout);
     }
 
     /** Pauses or resumes truncation by retention policies in the whole cluster. */
     public CompletableFuture<Void> setRetentionPaused(boolean paused) {
         SetRetentionPausedRequest request =
                 SetRetentionPausedRequest.newBuilder().setPaused(paused).build();
-        return sendCommand(() -> anyNode, AdminServiceGrpc.getSetRetentionPausedMethod(), request, requestTimeout);
+        return sendCommand(() -> anyNode, SET_RETENTION_PAUSED, request, requestTimeout);
     }
 
     /** Moves every retained byte that a container acknowledged before this call into segment chunks. */
@@ -116,17 +128,12 @@ public final class AdminClient {
                 .setTask(task)
                 .setMinimumEpoch(minimumEpoch)
                 .build();
-        return sendCommand(
-                () -> routes.getRoute(containerId),
-                AdminServiceGrpc.getRunMaintenanceMethod(),
-                request,
-                maintenanceTimeout);
+        return sendCommand(() -> routes.getRoute(containerId), RUN_MAINTENANCE, request, maintenanceTimeout);
     }
 
     private <Q> CompletableFuture<Void> sendCommand(
-            Supplier<Destination> destination, MethodDescriptor<Q, AdminResponse> method, Q request, Duration timeout) {
-        return sendRequest(destination, UnaryMethod.ofMutation(method, AdminResponse::getError), request, timeout)
-                .thenAccept(response -> {});
+            Supplier<Destination> destination, UnaryMethod<Q, AdminResponse> method, Q request, Duration timeout) {
+        return sendRequest(destination, method, request, timeout).thenAccept(response -> {});
     }
 
     private <Q, R> CompletableFuture<R> sendRequest(

@@ -9,7 +9,7 @@ package io.epochstore.client;
 public record AppendResult(long sequence, long offset) {
     /**
      * The offset of a resent append that is durable, but whose offset the node dropped after an earlier writer had
-     * received it. Only a writer from {@link EpochstoreClient#resumeWriter} can return it.
+     * completed its future. Only a writer from {@link EpochstoreClient#resumeWriter} can return it.
      */
     public static final long UNKNOWN_OFFSET = -1;
 }

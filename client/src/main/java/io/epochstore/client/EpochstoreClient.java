@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
+import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.CreateSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentResponse;
@@ -19,8 +20,10 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -52,6 +55,11 @@ public final class EpochstoreClient implements AutoCloseable {
                     ? ErrorDetail.getDefaultInstance()
                     : response.getError());
 
+    private static final UnaryMethod<SetRetentionRequest, SegmentResponse> SET_RETENTION = UnaryMethod.ofMutation(
+                    SegmentServiceGrpc.getSetRetentionMethod(), SegmentResponse::getError)
+            .withVersionCheck(VersionCheck.ofOverwrite((request, version) ->
+                    request.toBuilder().setExpectedVersion(version).build()));
+
     private final Transport transport;
     private final EventLoop loop;
     private final RoutingTable routes;
@@ -60,6 +68,9 @@ public final class EpochstoreClient implements AutoCloseable {
     private final AppendPipeline appendPipeline;
     private final SubscriptionStreams subscriptionStreams;
     private final AdminClient admin;
+
+    /** The latest version for creates, by container id. It saves most creates a round trip. */
+    private final Map<Integer, Long> nameVersions = new ConcurrentHashMap<>();
 
     private EpochstoreClient(Transport transport, RoutingTable routes, Destination anyNode, ClientConfig config) {
         this.transport = transport;
@@ -118,12 +129,19 @@ public final class EpochstoreClient implements AutoCloseable {
     public CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention) {
         // The variant bits make this half of a random UUID non-zero, as the protocol requires.
         long creationToken = UUID.randomUUID().getLeastSignificantBits();
+        int containerId = Routing.getContainerOfName(name, getContainerCount());
         CreateSegmentRequest request = CreateSegmentRequest.newBuilder()
                 .setName(name)
                 .setRetention(retention.toMessage())
                 .setCreationToken(creationToken)
+                .setExpectedVersion(nameVersions.getOrDefault(containerId, 0L))
                 .build();
-        return mutateSegment(() -> routes.getRouteOfName(name), SegmentServiceGrpc.getCreateSegmentMethod(), request);
+        var method = UnaryMethod.ofMutation(SegmentServiceGrpc.getCreateSegmentMethod(), SegmentResponse::getError)
+                .withVersionCheck(VersionCheck.ofRepeatable((refused, version) -> {
+                    nameVersions.put(containerId, version);
+                    return refused.toBuilder().setExpectedVersion(version).build();
+                }));
+        return requestSegment(() -> routes.getRouteOfName(name), method, request);
     }
 
     /** Returns the current state of the segment called {@code name}. */
@@ -167,13 +185,16 @@ public final class EpochstoreClient implements AutoCloseable {
         return mutateSegment(locateSegment(segmentId), SegmentServiceGrpc.getTruncateSegmentMethod(), request);
     }
 
-    /** Replaces the retention policy of a segment. */
+    /**
+     * Replaces the retention policy of a segment, at most once. Fails with {@link OutcomeUnknownException} if a reply is
+     * lost and another call has set a different policy by the time of the retry.
+     */
     public CompletableFuture<SegmentInfo> setRetention(long segmentId, RetentionPolicy retention) {
         SetRetentionRequest request = SetRetentionRequest.newBuilder()
                 .setSegmentId(segmentId)
                 .setRetention(retention.toMessage())
                 .build();
-        return mutateSegment(locateSegment(segmentId), SegmentServiceGrpc.getSetRetentionMethod(), request);
+        return requestSegment(locateSegment(segmentId), SET_RETENTION, request);
     }
 
     /** Deletes a segment and frees its name. Succeeds also if the segment is already deleted. */
@@ -276,7 +297,7 @@ public final class EpochstoreClient implements AutoCloseable {
     @Override
     public void close() {
         try {
-            appendPipeline.getBuffer().awaitEmpty();
+            loop.waitForAppends(appendPipeline.getBuffer()::awaitEmpty);
         } catch (InterruptedException interrupt) {
             Thread.currentThread().interrupt();
         }

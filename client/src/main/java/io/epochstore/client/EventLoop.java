@@ -30,6 +30,8 @@ final class EventLoop implements Executor {
     private final ThreadPoolExecutor callbackExecutor;
     private List<Runnable> queuedCallbacks = new ArrayList<>();
     private volatile @Nullable Thread callbackThread;
+    private final List<Runnable> callbackProgressListeners = new ArrayList<>();
+    private volatile boolean callbackThreadBlocked;
 
     EventLoop() {
         loop = new ScheduledThreadPoolExecutor(1, task -> createDaemonThread(task, "epochstore-client-loop"));
@@ -74,6 +76,40 @@ final class EventLoop implements Executor {
         return Thread.currentThread().equals(callbackThread);
     }
 
+    /** Returns whether a callback waits in {@link #waitForAppends}. */
+    boolean isCallbackThreadBlocked() {
+        return callbackThreadBlocked;
+    }
+
+    /** Runs {@code listener} on the loop once, when the callback thread has made progress or blocks. Loop only. */
+    void addCallbackProgressListener(Runnable listener) {
+        if (callbackProgressListeners.isEmpty()) {
+            queueCallback(() -> execute(this::notifyCallbackProgress));
+        }
+        callbackProgressListeners.add(listener);
+    }
+
+    /** Runs {@code wait}, which ends when appends are acknowledged, on the calling thread. Thread-safe. */
+    void waitForAppends(BlockingAction wait) throws InterruptedException {
+        if (!isCallbackThread()) {
+            wait.run();
+            return;
+        }
+        callbackThreadBlocked = true;
+        execute(this::notifyCallbackProgress);
+        try {
+            wait.run();
+        } finally {
+            callbackThreadBlocked = false;
+        }
+    }
+
+    private void notifyCallbackProgress() {
+        List<Runnable> listeners = List.copyOf(callbackProgressListeners);
+        callbackProgressListeners.clear();
+        listeners.forEach(Runnable::run);
+    }
+
     private void runLoopTask(Runnable task) {
         runLogged(task);
         if (!queuedCallbacks.isEmpty()) {
@@ -108,5 +144,9 @@ final class EventLoop implements Executor {
         Timer NONE = () -> {};
 
         void cancel();
+    }
+
+    interface BlockingAction {
+        void run() throws InterruptedException;
     }
 }

@@ -74,6 +74,12 @@ abstract class RoutedOperation {
         destination.reportFailure(failedAddress, error);
     }
 
+    /** Ends the current attempt and starts the next without a backoff. */
+    final void restartAttempt() {
+        stopAttempt();
+        followDestination();
+    }
+
     final void fail(EpochstoreException failure) {
         if (!finished) {
             finish();

@@ -141,7 +141,10 @@ public final class SegmentWriter implements AutoCloseable {
     private CompletableFuture<AppendResult> reserveAndSubmit(ByteString payload, long expectedOffset) {
         validatePayload(payload);
         try {
-            pipeline.getBuffer().reserve(session.containerId, payload.size());
+            AppendBuffer buffer = pipeline.getBuffer();
+            if (!buffer.tryReserve(session.containerId, payload.size())) {
+                pipeline.getLoop().waitForAppends(() -> buffer.reserve(session.containerId, payload.size()));
+            }
         } catch (InterruptedException interrupt) {
             Thread.currentThread().interrupt();
             throw new UnavailableException("interrupted while waiting for append buffer memory");

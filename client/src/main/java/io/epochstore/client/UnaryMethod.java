@@ -3,20 +3,30 @@ package io.epochstore.client;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.grpc.MethodDescriptor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A unary gRPC method that is safe to repeat.
  *
  * @param errorGetter returns the error of a response, which is the default instance after a success
  * @param mutating whether an attempt without a response leaves the outcome unknown
+ * @param versionCheck null if a delayed copy of a request is harmless
  */
-record UnaryMethod<Q, R>(MethodDescriptor<Q, R> descriptor, Function<R, ErrorDetail> errorGetter, boolean mutating) {
+record UnaryMethod<Q, R>(
+        MethodDescriptor<Q, R> descriptor,
+        Function<R, ErrorDetail> errorGetter,
+        boolean mutating,
+        @Nullable VersionCheck<Q> versionCheck) {
     static <Q, R> UnaryMethod<Q, R> ofQuery(MethodDescriptor<Q, R> descriptor, Function<R, ErrorDetail> errorGetter) {
-        return new UnaryMethod<>(descriptor, errorGetter, false);
+        return new UnaryMethod<>(descriptor, errorGetter, false, null);
     }
 
     static <Q, R> UnaryMethod<Q, R> ofMutation(
             MethodDescriptor<Q, R> descriptor, Function<R, ErrorDetail> errorGetter) {
-        return new UnaryMethod<>(descriptor, errorGetter, true);
+        return new UnaryMethod<>(descriptor, errorGetter, true, null);
+    }
+
+    UnaryMethod<Q, R> withVersionCheck(VersionCheck<Q> check) {
+        return new UnaryMethod<>(descriptor, errorGetter, mutating, check);
     }
 }

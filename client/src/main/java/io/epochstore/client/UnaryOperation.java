@@ -3,6 +3,7 @@ package io.epochstore.client;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -11,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** One unary request with its retries. */
 final class UnaryOperation<Q, R> extends RoutedOperation implements NodeCall.Handler<R> {
     private final UnaryMethod<Q, R> method;
-    private final Q request;
+
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private @Nullable NodeCall<Q, R> call;
     private boolean possiblyApplied;
+    private Q request;
+    private boolean versionReceived;
 
     private UnaryOperation(Transport transport, Destination destination, UnaryMethod<Q, R> method, Q request) {
         super(transport, destination);
@@ -56,7 +59,7 @@ final class UnaryOperation<Q, R> extends RoutedOperation implements NodeCall.Han
         if (call != null) {
             call.cancel();
             call = null;
-            possiblyApplied = true;
+            recordAmbiguousAttempt();
         }
     }
 
@@ -76,12 +79,25 @@ final class UnaryOperation<Q, R> extends RoutedOperation implements NodeCall.Han
     public void onClose(ErrorDetail error) {
         call = null;
         if (Errors.isAmbiguous(error)) {
-            possiblyApplied = true;
-        } else if (!Errors.isRetryable(error)) {
-            // The method is idempotent, so the owner would not refuse it while the effect of an earlier attempt exists.
+            recordAmbiguousAttempt();
+        } else if (Errors.isConclusive(error)) {
             possiblyApplied = false;
         }
-        handleAttemptError(error);
+        VersionCheck<Q> check = method.versionCheck();
+        if (error.getReason() == ErrorReason.VERSION_MISMATCH
+                && check != null
+                && !(check.overwrites() && possiblyApplied)) {
+            request = check.versionSetter().apply(request, error.getCurrentVersion());
+            versionReceived = true;
+            restartAttempt();
+        } else {
+            handleAttemptError(error);
+        }
+    }
+
+    private void recordAmbiguousAttempt() {
+        VersionCheck<Q> check = method.versionCheck();
+        possiblyApplied |= check == null || !check.overwrites() || versionReceived;
     }
 
     @Override

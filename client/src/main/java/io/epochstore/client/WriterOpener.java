@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.OpenWriterItem;
 import io.epochstore.protocol.v1.OpenWriterReply;
 import io.epochstore.protocol.v1.OpenWriterRequest;
@@ -45,19 +46,22 @@ final class WriterOpener {
     CompletableFuture<OpenWriterReply> openWriter(long segmentId, UUID writerId) {
         OpenWriterItem item = OpenWriterItem.newBuilder()
                 .setSegmentId(segmentId)
+                .setExpectedVersion(0)
                 .setWriterIdHigh(writerId.getMostSignificantBits())
                 .setWriterIdLow(writerId.getLeastSignificantBits())
                 .build();
         var pending = new PendingOpen(item, new CompletableFuture<>());
-        transport.getLoop().execute(() -> {
-            if (pendingByContainer.isEmpty()) {
-                transport.getLoop().schedule(linger, this::sendBatches);
-            }
-            pendingByContainer
-                    .computeIfAbsent(Routing.getContainerOfSegment(segmentId), id -> new ArrayList<>())
-                    .add(pending);
-        });
+        transport.getLoop().execute(() -> queueOpen(pending));
         return pending.result();
+    }
+
+    private void queueOpen(PendingOpen pending) {
+        if (pendingByContainer.isEmpty()) {
+            transport.getLoop().schedule(linger, this::sendBatches);
+        }
+        pendingByContainer
+                .computeIfAbsent(Routing.getContainerOfSegment(pending.item().getSegmentId()), id -> new ArrayList<>())
+                .add(pending);
     }
 
     private void sendBatches() {
@@ -80,7 +84,7 @@ final class WriterOpener {
                         timeout)
                 .thenAccept(response -> {
                     for (int index = 0; index < batch.size(); index++) {
-                        batch.get(index).applyReply(response.getReplies(index));
+                        applyReply(batch.get(index), response.getReplies(index));
                     }
                 })
                 .exceptionally(failure -> {
@@ -89,8 +93,20 @@ final class WriterOpener {
                 });
     }
 
+    /** An item names the generation that it fences, so its delayed copy cannot fence a later one. */
+    private void applyReply(PendingOpen pending, OpenWriterReply reply) {
+        if (reply.getError().getReason() == ErrorReason.VERSION_MISMATCH) {
+            OpenWriterItem item = pending.item().toBuilder()
+                    .setExpectedVersion(reply.getError().getCurrentVersion())
+                    .build();
+            queueOpen(new PendingOpen(item, pending.result()));
+        } else {
+            pending.completeResult(reply);
+        }
+    }
+
     private record PendingOpen(OpenWriterItem item, CompletableFuture<OpenWriterReply> result) {
-        void applyReply(OpenWriterReply reply) {
+        void completeResult(OpenWriterReply reply) {
             if (reply.hasError()) {
                 var refusal = new RequestRefusedException(reply.getError());
                 result.completeExceptionally(

@@ -29,6 +29,14 @@ final class WriterSession {
     private final Queue<PendingAppend> window = new ArrayDeque<>(2);
     private final Queue<PendingAppend> backlog = new ArrayDeque<>(0);
     private long acknowledgedSequence;
+    private boolean awaitingCallbacks;
+
+    /**
+     * The last sequence whose future has completed and run its dependent actions. Only those offsets may be dropped by
+     * the node: a result that is still queued for the callback thread is lost if the process ends.
+     */
+    private volatile long deliveredSequence;
+
     private volatile @Nullable Failure failure;
 
     WriterSession(AppendPipeline pipeline, long segmentId, UUID writerId, OpenWriterReply opened, long firstSequence) {
@@ -39,6 +47,7 @@ final class WriterSession {
         this.generation = opened.getGeneration();
         this.lastSequenceAtOpen = opened.getLastSequence();
         this.acknowledgedSequence = firstSequence - 1;
+        this.deliveredSequence = firstSequence - 1;
     }
 
     @Nullable
@@ -50,11 +59,29 @@ final class WriterSession {
         Failure current = failure;
         if (current != null) {
             rejectAppend(append, current.cause());
-        } else if (window.size() < ProtocolLimits.MAX_UNACKNOWLEDGED_APPENDS) {
-            window.add(append);
-            pipeline.getQueue(containerId).addAppend(append);
         } else {
             backlog.add(append);
+            fillWindow();
+        }
+    }
+
+    /** Sends appends for as long as the node can also keep the offset of every undelivered result. */
+    private void fillWindow() {
+        EventLoop loop = pipeline.getLoop();
+        // A callback that waits for appends delivers nothing meanwhile, so waiting for it would deadlock.
+        long baseSequence = loop.isCallbackThreadBlocked() ? acknowledgedSequence : deliveredSequence;
+        while (!backlog.isEmpty()
+                && backlog.element().sequence - baseSequence <= ProtocolLimits.MAX_UNACKNOWLEDGED_APPENDS) {
+            PendingAppend append = backlog.remove();
+            window.add(append);
+            pipeline.getQueue(containerId).addAppend(append);
+        }
+        if (!backlog.isEmpty() && baseSequence < acknowledgedSequence && !awaitingCallbacks) {
+            awaitingCallbacks = true;
+            loop.addCallbackProgressListener(() -> {
+                awaitingCallbacks = false;
+                fillWindow();
+            });
         }
     }
 
@@ -71,7 +98,7 @@ final class WriterSession {
                 .setWriterIdLow(writerId.getLeastSignificantBits())
                 .setGeneration(generation)
                 .setSequence(append.sequence)
-                .setAcknowledgedSequence(acknowledgedSequence)
+                .setAcknowledgedSequence(deliveredSequence)
                 .setLength(append.payload.size())
                 .setCrc32C(append.crc32c);
         if (append.expectedOffset != PendingAppend.ANY_OFFSET) {
@@ -83,10 +110,11 @@ final class WriterSession {
     void acknowledgeOldest(long offset) {
         PendingAppend append = window.remove();
         acknowledgedSequence = append.sequence;
-        resolveAppend(append, () -> append.result.complete(new AppendResult(append.sequence, offset)));
-        if (!backlog.isEmpty()) {
-            addAppend(backlog.remove());
-        }
+        resolveAppend(append, () -> {
+            append.result.complete(new AppendResult(append.sequence, offset));
+            deliveredSequence = append.sequence;
+        });
+        fillWindow();
     }
 
     /** Fails the writer because the latest attempt of its oldest append received a permanent error. */

@@ -43,8 +43,9 @@ class RoutingFailoverTest extends ScriptedClusterFixture {
         var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
         nodeA.takeAppend().redirect(nodeC.createRoute(0, 3, true));
 
+        var redirected = nodeC.takeAppend();
         publishRoute(nodeB.createRoute(0, 2, true));
-        nodeC.takeAppend().redirect(nodeB.createRoute(0, 2, true));
+        redirected.redirect(nodeB.createRoute(0, 2, true));
         nodeC.takeAppend().acknowledge(5);
 
         assertThat(result.join().offset()).isEqualTo(5);

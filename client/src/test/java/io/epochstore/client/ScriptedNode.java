@@ -24,8 +24,10 @@ import io.epochstore.protocol.v1.RoutingServiceGrpc.RoutingServiceImplBase;
 import io.epochstore.protocol.v1.RoutingUpdate;
 import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc.SegmentServiceImplBase;
+import io.epochstore.protocol.v1.SetRetentionRequest;
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.protocol.v1.TruncateSegmentRequest;
 import io.epochstore.protocol.v1.WatchRoutesRequest;
 import io.grpc.Server;
 import io.grpc.Status;
@@ -48,6 +50,8 @@ final class ScriptedNode implements AutoCloseable {
     final BlockingQueue<Exchange<AppendRequest, AppendResponse>> appends = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<OpenWriterRequest, OpenWriterResponse>> opens = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<CreateSegmentRequest, SegmentResponse>> creates = new LinkedBlockingQueue<>();
+    final BlockingQueue<Exchange<SetRetentionRequest, SegmentResponse>> retentionChanges = new LinkedBlockingQueue<>();
+    final BlockingQueue<Exchange<TruncateSegmentRequest, SegmentResponse>> truncations = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<ListSegmentsRequest, ListSegmentsResponse>> lists = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<ReadRequest, ReadResponse>> reads = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<SubscribeRequest, SubscribeResponse>> subscribes = new LinkedBlockingQueue<>();
@@ -206,6 +210,16 @@ final class ScriptedNode implements AutoCloseable {
         @Override
         public void createSegment(CreateSegmentRequest request, StreamObserver<SegmentResponse> responses) {
             queueRequests(creates, responses).onNext(request);
+        }
+
+        @Override
+        public void setRetention(SetRetentionRequest request, StreamObserver<SegmentResponse> responses) {
+            queueRequests(retentionChanges, responses).onNext(request);
+        }
+
+        @Override
+        public void truncateSegment(TruncateSegmentRequest request, StreamObserver<SegmentResponse> responses) {
+            queueRequests(truncations, responses).onNext(request);
         }
 
         @Override

@@ -73,6 +73,9 @@ class SegmentWriterTest extends ScriptedClusterFixture {
         var first = nodeA.takeAppends(3);
         first.get(1).refuse(ErrorReason.OVERLOADED);
         first.get(0).acknowledge(0);
+        results.get(0).join();
+        // This result follows the first one on the callback thread, so the first has been delivered.
+        openWriter(nodeB, CONTAINER_1_SEGMENT_ID);
         first.get(2).refuse(ErrorReason.SEQUENCE_GAP);
 
         var second = nodeA.takeAppends(2);

@@ -41,4 +41,10 @@ public interface Container extends SegmentStore {
 
     /** Pauses or resumes truncation by retention policies. The setting ends with this instance. */
     CompletableFuture<Void> setRetentionPaused(boolean paused);
+
+    /**
+     * Returns a view whose segment requests fail with {@code ACCESS_DENIED} outside {@code scope}. Views of one instance
+     * with equal scopes are equal.
+     */
+    Container withScope(NameScope scope);
 }

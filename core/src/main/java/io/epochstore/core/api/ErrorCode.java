@@ -25,6 +25,10 @@ public enum ErrorCode {
     SEQUENCE_GAP,
     /** The sequence was applied, but its offset was dropped because the writer had acknowledged it. */
     SEQUENCE_TOO_OLD,
+    /** The request states an outdated version. The exception's offset is the current version. */
+    VERSION_MISMATCH,
+    /** The segment's name is outside the caller's {@link NameScope}. */
+    ACCESS_DENIED,
     /** A memory or queue limit is reached: retry after a backoff. */
     OVERLOADED,
     /** This instance does not serve the container: retry at the current owner. */

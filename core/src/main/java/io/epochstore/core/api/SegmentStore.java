@@ -1,6 +1,7 @@
 package io.epochstore.core.api;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,14 +15,32 @@ public interface SegmentStore {
      * Creates a segment.
      *
      * @param creationToken 0, or a random value with which a retry succeeds if an earlier attempt created the segment
+     * @param expectedVersion a version from an earlier {@code VERSION_MISMATCH}; a later deletion of the name outdates it
      */
-    CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention, long creationToken);
+    CompletableFuture<SegmentInfo> createSegment(
+            String name, RetentionPolicy retention, long creationToken, OptionalLong expectedVersion);
 
-    /** Starts a new generation of each writer, which fences its earlier ones. Results are in request order.
+    /** Creates a segment without a version check. */
+    default CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention, long creationToken) {
+        return createSegment(name, retention, creationToken, OptionalLong.empty());
+    }
+
+    /**
+     * Starts a new generation of each writer, which fences its earlier ones. Results are in request order.
      *
-     * @param openToken 0, or a random value that all attempts of one request share. A writer whose current generation has this token keeps it, so a delayed attempt cannot fence its own retry
+     * @param openToken 0, or a random value that all attempts of one request share, so that they return one generation
      */
-    CompletableFuture<List<Outcome<OpenedWriter>>> openWriters(List<WriterKey> writers, long openToken);
+    CompletableFuture<List<Outcome<OpenedWriter>>> openWritersConditionally(
+            List<WriterOpening> openings, long openToken);
+
+    /** Opens writers whatever their current generations are. */
+    default CompletableFuture<List<Outcome<OpenedWriter>>> openWriters(List<WriterKey> writers, long openToken) {
+        return openWritersConditionally(
+                writers.stream()
+                        .map(key -> new WriterOpening(key, OptionalLong.empty()))
+                        .toList(),
+                openToken);
+    }
 
     /** Opens writers without a token, for a caller that makes only one attempt. */
     default CompletableFuture<List<Outcome<OpenedWriter>>> openWriters(List<WriterKey> writers) {
@@ -43,7 +62,14 @@ public interface SegmentStore {
     /** Raises the start offset to {@code offset}. An offset below the current start offset changes nothing. */
     CompletableFuture<SegmentInfo> truncateSegment(long segmentId, long offset);
 
-    CompletableFuture<SegmentInfo> setRetention(long segmentId, RetentionPolicy retention);
+    /** Replaces the policy that has {@code expectedVersion}. A retry succeeds while {@code retention} is in effect. */
+    CompletableFuture<SegmentInfo> setRetention(
+            long segmentId, RetentionPolicy retention, OptionalLong expectedVersion);
+
+    /** Replaces the policy without a version check. */
+    default CompletableFuture<SegmentInfo> setRetention(long segmentId, RetentionPolicy retention) {
+        return setRetention(segmentId, retention, OptionalLong.empty());
+    }
 
     /** Deletes a segment, frees its name and returns its last state. */
     CompletableFuture<SegmentInfo> deleteSegment(long segmentId);

@@ -3,6 +3,7 @@ package io.epochstore.core.container;
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.RangeRead;
@@ -12,7 +13,7 @@ import io.epochstore.core.api.TailListener;
 import io.epochstore.core.api.TailSession;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
-import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.segment.AppendCommand;
 import io.epochstore.core.segment.Command;
 import io.epochstore.core.segment.CreateCommand;
@@ -22,26 +23,33 @@ import io.epochstore.core.segment.SegmentQueries;
 import io.epochstore.core.segment.TailSubscriber;
 import io.epochstore.runtime.Futures;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Translates each call of the API into a command, a query or a lifecycle transition. */
-final class SegmentContainer implements Container {
-    private final ContainerLifecycle lifecycle;
+record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope) implements Container {
 
     SegmentContainer(NodeResources node, int containerId) {
-        lifecycle = new ContainerLifecycle(node, containerId);
+        this(new ContainerLifecycle(node, containerId), NameScope.ALL);
     }
 
     @Override
-    public CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention, long creationToken) {
-        return submitCommand(new CreateCommand(name, retention, creationToken));
+    public Container withScope(NameScope newScope) {
+        return new SegmentContainer(lifecycle, newScope);
     }
 
     @Override
-    public CompletableFuture<List<Outcome<OpenedWriter>>> openWriters(List<WriterKey> writers, long openToken) {
-        return submitCommand(new OpenWritersCommand(writers, openToken));
+    public CompletableFuture<SegmentInfo> createSegment(
+            String name, RetentionPolicy retention, long creationToken, OptionalLong expectedVersion) {
+        return submitCommand(new CreateCommand(name, retention, creationToken, expectedVersion));
+    }
+
+    @Override
+    public CompletableFuture<List<Outcome<OpenedWriter>>> openWritersConditionally(
+            List<WriterOpening> openings, long openToken) {
+        return submitCommand(new OpenWritersCommand(openings, openToken));
     }
 
     @Override
@@ -60,8 +68,9 @@ final class SegmentContainer implements Container {
     }
 
     @Override
-    public CompletableFuture<SegmentInfo> setRetention(long segmentId, RetentionPolicy retention) {
-        return submitCommand(SegmentCommand.forSetRetention(segmentId, retention));
+    public CompletableFuture<SegmentInfo> setRetention(
+            long segmentId, RetentionPolicy retention, OptionalLong expectedVersion) {
+        return submitCommand(SegmentCommand.forSetRetention(segmentId, retention, expectedVersion));
     }
 
     @Override
@@ -71,32 +80,32 @@ final class SegmentContainer implements Container {
 
     @Override
     public CompletableFuture<SegmentInfo> getSegmentInfo(long segmentId) {
-        return submitQuery(queries -> queries.getSegmentInfo(segmentId));
+        return submitQuery(queries -> queries.getSegmentInfo(segmentId, scope));
     }
 
     @Override
     public CompletableFuture<SegmentInfo> getSegmentInfo(String name) {
-        return submitQuery(queries -> queries.getSegmentInfo(name));
+        return submitQuery(queries -> queries.getSegmentInfo(name, scope));
     }
 
     @Override
     public CompletableFuture<List<SegmentInfo>> listSegments(String prefix, String afterName, int limit) {
-        return submitQuery(queries -> queries.listSegments(prefix, afterName, limit));
+        return submitQuery(queries -> queries.listSegments(prefix, afterName, limit, scope));
     }
 
     @Override
     public CompletableFuture<Long> findOffset(long segmentId, long timeMillis) {
-        return submitQuery(queries -> queries.findOffset(segmentId, timeMillis));
+        return submitQuery(queries -> queries.findOffset(segmentId, timeMillis, scope));
     }
 
     @Override
     public CompletableFuture<RangeRead> openRead(long segmentId, long offset, long maxLength) {
-        return submitQuery(queries -> queries.openRead(segmentId, offset, maxLength));
+        return submitQuery(queries -> queries.openRead(segmentId, offset, maxLength, scope));
     }
 
     @Override
     public TailSession openTailSession(TailListener listener) {
-        return new ContainerTailSession(lifecycle, new TailSubscriber(listener));
+        return new ContainerTailSession(lifecycle, new TailSubscriber(listener, scope));
     }
 
     @Override
@@ -158,6 +167,7 @@ final class SegmentContainer implements Container {
     }
 
     private <T> CompletableFuture<T> submitCommand(Command<T> command) {
+        command.setScope(scope);
         lifecycle.submitCommand(command);
         return command.getFuture();
     }

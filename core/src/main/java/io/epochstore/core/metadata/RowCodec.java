@@ -71,7 +71,8 @@ final class RowCodec {
                 .writeVarLong(segment.length())
                 .writeVarLong(segment.retention().maxAgeMillis())
                 .writeVarLong(segment.retention().maxSizeBytes())
-                .writeVarLong(segment.lastCommitTimeMillis());
+                .writeVarLong(segment.lastCommitTimeMillis())
+                .writeVarLong(segment.retentionVersion());
         return new Row(Table.SEGMENTS.encodeKey(segment.segmentId()), value.toByteArray());
     }
 
@@ -86,6 +87,7 @@ final class RowCodec {
                         value.readVarLong(),
                         value.readVarLong(),
                         new RetentionPolicy(value.readVarLong(), value.readVarLong()),
+                        value.readVarLong(),
                         value.readVarLong()));
     }
 

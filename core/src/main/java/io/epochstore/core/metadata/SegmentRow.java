@@ -11,6 +11,7 @@ import io.epochstore.core.api.RetentionPolicy;
  * @param startOffset the first retained offset
  * @param length the offset of the next append
  * @param lastCommitTimeMillis the commit time of the last append, or 0; no later append may have a lower one
+ * @param retentionVersion increases by one whenever {@code retention} is set
  */
 public record SegmentRow(
         long segmentId,
@@ -20,7 +21,10 @@ public record SegmentRow(
         long startOffset,
         long length,
         RetentionPolicy retention,
-        long lastCommitTimeMillis) {
+        long lastCommitTimeMillis,
+        long retentionVersion) {
+    public static final long FIRST_RETENTION_VERSION = 1;
+
     /** The life cycle of a segment. */
     public enum State {
         OPEN,
@@ -32,6 +36,28 @@ public record SegmentRow(
     public SegmentRow {
         checkArgument(
                 startOffset >= 0 && startOffset <= length, "startOffset %s is outside 0..%s", startOffset, length);
+    }
+
+    /** Creates the row of a segment that still has the retention policy of its creation. */
+    public SegmentRow(
+            long segmentId,
+            String name,
+            long creationToken,
+            State state,
+            long startOffset,
+            long length,
+            RetentionPolicy retention,
+            long lastCommitTimeMillis) {
+        this(
+                segmentId,
+                name,
+                creationToken,
+                state,
+                startOffset,
+                length,
+                retention,
+                lastCommitTimeMillis,
+                FIRST_RETENTION_VERSION);
     }
 
     public boolean isDeleted() {

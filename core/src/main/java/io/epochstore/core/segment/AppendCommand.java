@@ -95,7 +95,8 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
             return new Outcome.Success<>(machine.append(
                     appends.get(index),
                     segments.get(index).getValue(),
-                    writers.get(index).getValue()));
+                    writers.get(index).getValue(),
+                    getScope()));
         } catch (ContainerException rejection) {
             return toFailure(rejection);
         }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.Outcome;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,20 @@ public abstract sealed class Command<T> permits AppendCommand, OpenWritersComman
     private final CompletableFuture<T> future = new CompletableFuture<>();
     private @Nullable MemoryAccount account;
     private long chargedBytes;
+    private NameScope scope = NameScope.ALL;
     private @Nullable Outcome<T> outcome;
 
     public final CompletableFuture<T> getFuture() {
         return future;
+    }
+
+    /** Restricts the command to the segments in {@code scope}. Call it before {@link #admit}. */
+    public final void setScope(NameScope scope) {
+        this.scope = scope;
+    }
+
+    final NameScope getScope() {
+        return scope;
     }
 
     /** Validates the command and charges its memory. Returns false after failing it. */

@@ -43,7 +43,7 @@ public final class CommandProcessor {
         this.context = context;
         this.state = state;
         this.log = new GroupCommit(context, settings, state, account, confirmer, listener);
-        this.machine = new StateMachine(log, context.store().containerId(), settings.cachedRowCount());
+        this.machine = new StateMachine(log, context.store().containerId(), context.epoch(), settings.cachedRowCount());
     }
 
     /** Returns the lowest uncommitted log slot. Thread-safe. */

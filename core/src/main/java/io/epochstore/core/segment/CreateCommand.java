@@ -2,22 +2,26 @@ package io.epochstore.core.segment;
 
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
+import java.util.OptionalLong;
 
 /** Creates a segment. */
 public final class CreateCommand extends Command<SegmentInfo> {
     private final String name;
     private final RetentionPolicy retention;
     private final long creationToken;
+    private final OptionalLong expectedVersion;
 
-    public CreateCommand(String name, RetentionPolicy retention, long creationToken) {
+    public CreateCommand(String name, RetentionPolicy retention, long creationToken, OptionalLong expectedVersion) {
         this.name = name;
         this.retention = retention;
         this.creationToken = creationToken;
+        this.expectedVersion = expectedVersion;
     }
 
     @Override
     long validate() {
         Rejections.checkName(name);
+        Rejections.checkAccess(name, getScope());
         return MemoryAccount.NAMED_OPERATION_BYTES;
     }
 
@@ -29,6 +33,11 @@ public final class CreateCommand extends Command<SegmentInfo> {
     @Override
     SegmentInfo apply(StateMachine machine, long serial) {
         return new SegmentInfo(
-                machine.createSegment(name, retention, creationToken, serial), name, 0, 0, false, retention);
+                machine.createSegment(name, retention, creationToken, expectedVersion, serial),
+                name,
+                0,
+                0,
+                false,
+                retention);
     }
 }

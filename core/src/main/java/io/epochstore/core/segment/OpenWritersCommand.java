@@ -4,40 +4,40 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
-import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.WriterOpening;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Starts a new generation of each writer of a batch. */
 public final class OpenWritersCommand extends Command<List<Outcome<OpenedWriter>>> {
-    private final List<WriterKey> keys;
+    private final List<WriterOpening> openings;
     private final long openToken;
 
-    public OpenWritersCommand(List<WriterKey> keys, long openToken) {
-        this.keys = List.copyOf(keys);
+    public OpenWritersCommand(List<WriterOpening> openings, long openToken) {
+        this.openings = List.copyOf(openings);
         this.openToken = openToken;
     }
 
     @Override
     long validate() {
-        Rejections.checkAtMost("batch item count", keys.size(), Limits.MAX_BATCH_ITEMS);
-        return (long) Math.max(1, keys.size()) * MemoryAccount.OPERATION_BYTES;
+        Rejections.checkAtMost("batch item count", openings.size(), Limits.MAX_BATCH_ITEMS);
+        return (long) Math.max(1, openings.size()) * MemoryAccount.OPERATION_BYTES;
     }
 
     @Override
     void pinRows(StateMachine machine, long serial) {
-        for (WriterKey key : keys) {
-            machine.pinSegment(key.segmentId(), serial);
-            machine.pinWriter(key, serial);
+        for (WriterOpening opening : openings) {
+            machine.pinSegment(opening.key().segmentId(), serial);
+            machine.pinWriter(opening.key(), serial);
         }
     }
 
     @Override
     List<Outcome<OpenedWriter>> apply(StateMachine machine, long serial) {
-        List<Outcome<OpenedWriter>> outcomes = new ArrayList<>(keys.size());
-        for (WriterKey key : keys) {
+        List<Outcome<OpenedWriter>> outcomes = new ArrayList<>(openings.size());
+        for (WriterOpening opening : openings) {
             try {
-                outcomes.add(new Outcome.Success<>(machine.openWriter(key, openToken, serial)));
+                outcomes.add(new Outcome.Success<>(machine.openWriter(opening, openToken, getScope(), serial)));
             } catch (ContainerException rejection) {
                 outcomes.add(toFailure(rejection));
             }

@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.NameScope;
 import org.jspecify.annotations.Nullable;
 
 /** The argument and state checks that mutations and queries share. Each throws {@link ContainerException}. */
@@ -52,6 +53,24 @@ final class Rejections {
             throw new ContainerException(ErrorCode.SEGMENT_NOT_FOUND, "segment " + segmentId + " does not exist");
         }
         return segment;
+    }
+
+    static void checkAccess(String nameOrPrefix, NameScope scope) {
+        if (!scope.contains(nameOrPrefix)) {
+            throw newAccessDenied("'" + nameOrPrefix + "'");
+        }
+    }
+
+    static ContainerException newAccessDenied(String subject) {
+        return new ContainerException(
+                ErrorCode.ACCESS_DENIED, "no grant of the caller permits this request on " + subject);
+    }
+
+    static ContainerException newVersionMismatch(String subject, long expectedVersion, long currentVersion) {
+        return new ContainerException(
+                ErrorCode.VERSION_MISMATCH,
+                subject + " has version " + currentVersion + "; the request states " + expectedVersion,
+                currentVersion);
     }
 
     static void checkWithinLength(SegmentState segment, long offset) {

@@ -3,10 +3,12 @@ package io.epochstore.core.segment;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.log.LogOperation;
+import io.epochstore.core.metadata.SegmentRow;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
-/** Changes one existing segment. A change that is already in effect succeeds without a log operation. */
+/** Changes one existing segment. A seal or truncation that is already in effect succeeds without a log operation. */
 public final class SegmentCommand extends Command<SegmentInfo> {
     private final long segmentId;
     private final Function<SegmentState, Optional<LogOperation>> planOperation;
@@ -36,17 +38,32 @@ public final class SegmentCommand extends Command<SegmentInfo> {
                         : Optional.empty());
     }
 
-    public static SegmentCommand forSetRetention(long segmentId, RetentionPolicy retention) {
+    public static SegmentCommand forSetRetention(
+            long segmentId, RetentionPolicy retention, OptionalLong expectedVersion) {
         return new SegmentCommand(
                 segmentId,
-                segment -> segment.getRetention().equals(retention)
-                        ? Optional.empty()
-                        : Optional.of(new LogOperation.SetRetention(segmentId, retention)));
+                segment -> planSetRetention(segment, retention, expectedVersion.orElse(segment.getRetentionVersion())));
     }
 
     public static SegmentCommand forDelete(long segmentId) {
         return new SegmentCommand(
                 segmentId, segment -> Optional.of(new LogOperation.DeleteSegment(segmentId, segment.getName())));
+    }
+
+    /** An unchanged policy is logged too, because only a new version refuses the delayed copies of earlier requests. */
+    private static Optional<LogOperation> planSetRetention(
+            SegmentState segment, RetentionPolicy retention, long expectedVersion) {
+        long version = segment.getRetentionVersion();
+        if (expectedVersion == version) {
+            return Optional.of(new LogOperation.SetRetention(segment.getId(), retention));
+        }
+        if (expectedVersion >= SegmentRow.FIRST_RETENTION_VERSION
+                && expectedVersion < version
+                && segment.getRetention().equals(retention)) {
+            return Optional.empty();
+        }
+        throw Rejections.newVersionMismatch(
+                "the retention policy of segment " + segment.getId(), expectedVersion, version);
     }
 
     private static Optional<LogOperation> planTruncate(SegmentState segment, long offset) {
@@ -70,6 +87,7 @@ public final class SegmentCommand extends Command<SegmentInfo> {
     @Override
     SegmentInfo apply(StateMachine machine, long serial) {
         SegmentState segment = machine.requireSegment(segmentId, serial);
+        segment.checkAccess(getScope());
         SegmentInfo previous = segment.toInfo();
         planOperation.apply(segment).ifPresent(operation -> machine.changeSegment(segment, operation, serial));
         return segment.isDeleted() ? previous : segment.toInfo();

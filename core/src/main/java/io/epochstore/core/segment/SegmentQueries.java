@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.metadata.SegmentRow;
@@ -45,12 +46,14 @@ public final class SegmentQueries {
         this.source = source;
     }
 
-    public SegmentInfo getSegmentInfo(long segmentId) {
-        return readLinearizably(snapshot -> snapshot.requireSegment(segmentId).toInfo());
+    public SegmentInfo getSegmentInfo(long segmentId, NameScope scope) {
+        return readLinearizably(
+                snapshot -> snapshot.requireSegment(segmentId, scope).toInfo());
     }
 
-    public SegmentInfo getSegmentInfo(String name) {
+    public SegmentInfo getSegmentInfo(String name, NameScope scope) {
         Rejections.checkName(name);
+        Rejections.checkAccess(name, scope);
         return readLinearizably(snapshot -> {
             SegmentState segment = snapshot.loadSegmentsByName(List.of(name)).get(name);
             if (segment == null) {
@@ -60,8 +63,9 @@ public final class SegmentQueries {
         });
     }
 
-    public List<SegmentInfo> listSegments(String prefix, String afterName, int limit) {
+    public List<SegmentInfo> listSegments(String prefix, String afterName, int limit, NameScope scope) {
         Rejections.checkNamePart("prefix", prefix);
+        Rejections.checkAccess(prefix, scope);
         Rejections.checkNamePart("afterName", afterName);
         Rejections.checkAtLeast("limit", limit, 1);
         Rejections.checkAtMost("limit", limit, Limits.MAX_PAGE_SIZE);
@@ -89,9 +93,9 @@ public final class SegmentQueries {
                 .toList();
     }
 
-    public long findOffset(long segmentId, long timeMillis) {
+    public long findOffset(long segmentId, long timeMillis, NameScope scope) {
         return readLinearizably(snapshot -> {
-            SegmentState segment = snapshot.requireSegment(segmentId);
+            SegmentState segment = snapshot.requireSegment(segmentId, scope);
             long startOffset = segment.getStartOffset();
             return snapshot.tables()
                     .findOffsetByTime(segmentId, startOffset, timeMillis)
@@ -105,11 +109,11 @@ public final class SegmentQueries {
         });
     }
 
-    public RangeRead openRead(long segmentId, long offset, long maxLength) {
+    public RangeRead openRead(long segmentId, long offset, long maxLength, NameScope scope) {
         Rejections.checkAtLeast("maxLength", maxLength, 0);
         return readLinearizably(
                 snapshot -> {
-                    SegmentState segment = snapshot.requireSegment(segmentId);
+                    SegmentState segment = snapshot.requireSegment(segmentId, scope);
                     Rejections.checkReadable(segment, offset);
                     long endOffset = offset + Math.min(maxLength, segment.getLength() - offset);
                     return new PrefetchedRangeRead(context, source, segment.toInfo(), offset, endOffset);

@@ -2,6 +2,7 @@ package io.epochstore.core.segment;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.log.LogOperation;
@@ -18,6 +19,10 @@ final class SegmentState {
     private long length;
     private RetentionPolicy retention;
     private long lastCommitTimeMillis;
+    private long retentionVersion;
+
+    /** The latest scope that contained the name, so that a caller's further appends compare no names. */
+    private NameScope verifiedScope = NameScope.ALL;
 
     SegmentState(SegmentRow row) {
         id = row.segmentId();
@@ -28,6 +33,7 @@ final class SegmentState {
         length = row.length();
         retention = row.retention();
         lastCommitTimeMillis = row.lastCommitTimeMillis();
+        retentionVersion = row.retentionVersion();
     }
 
     SegmentState(LogOperation.CreateSegment create) {
@@ -56,7 +62,10 @@ final class SegmentState {
             case LogOperation.SealSegment _ -> state = SegmentRow.State.SEALED;
             case LogOperation.DeleteSegment _ -> state = SegmentRow.State.DELETED;
             case LogOperation.TruncateSegment truncate -> startOffset = truncate.startOffset();
-            case LogOperation.SetRetention change -> retention = change.retention();
+            case LogOperation.SetRetention change -> {
+                retention = change.retention();
+                retentionVersion++;
+            }
             case LogOperation.CreateSegment _, LogOperation.OpenWriter _ -> {}
         }
     }
@@ -93,6 +102,21 @@ final class SegmentState {
         return retention;
     }
 
+    long getRetentionVersion() {
+        return retentionVersion;
+    }
+
+    /** Throws {@code ACCESS_DENIED}, which does not reveal the name, unless {@code scope} contains this segment. */
+    @SuppressWarnings("ReferenceEquality") // Identity is only a shortcut for the comparison of names.
+    void checkAccess(NameScope scope) {
+        if (scope != verifiedScope) {
+            if (!scope.contains(name)) {
+                throw Rejections.newAccessDenied("segment " + id);
+            }
+            verifiedScope = scope;
+        }
+    }
+
     boolean isSealed() {
         return state == SegmentRow.State.SEALED;
     }
@@ -102,7 +126,8 @@ final class SegmentState {
     }
 
     SegmentRow toRow() {
-        return new SegmentRow(id, name, creationToken, state, startOffset, length, retention, lastCommitTimeMillis);
+        return new SegmentRow(
+                id, name, creationToken, state, startOffset, length, retention, lastCommitTimeMillis, retentionVersion);
     }
 
     SegmentInfo toInfo() {

@@ -3,6 +3,7 @@ package io.epochstore.core.segment;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.log.LogHeader;
@@ -56,6 +57,12 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     /** Returns the segment, or throws {@code SEGMENT_NOT_FOUND}. */
+    SegmentState requireSegment(long segmentId, NameScope scope) {
+        SegmentState segment = requireSegment(segmentId);
+        segment.checkAccess(scope);
+        return segment;
+    }
+
     SegmentState requireSegment(long segmentId) {
         return Rejections.requireSegment(
                 segmentId, loadSegments(List.of(segmentId)).get(segmentId));

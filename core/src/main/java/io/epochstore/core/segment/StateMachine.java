@@ -3,14 +3,17 @@ package io.epochstore.core.segment;
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.log.LogOperation;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class StateMachine {
     private final GroupCommit log;
     private final int containerId;
+    private final NameVersions nameVersions;
     private final RowCache<Long, SegmentState> segments;
     private final RowCache<String, NameBinding> names;
     private final RowCache<WriterKey, WriterState> writers;
@@ -30,9 +34,10 @@ final class StateMachine {
     /** The source of segment ids and writer generations. Sharing it keeps generations unique after a writer expires. */
     private long nextSerial;
 
-    StateMachine(GroupCommit log, int containerId, int cachedRowCount) {
+    StateMachine(GroupCommit log, int containerId, long epoch, int cachedRowCount) {
         this.log = log;
         this.containerId = containerId;
+        this.nameVersions = new NameVersions(epoch);
         this.segments = new RowCache<>(cachedRowCount);
         this.names = new RowCache<>(cachedRowCount);
         this.writers = new RowCache<>(cachedRowCount);
@@ -95,7 +100,12 @@ final class StateMachine {
     }
 
     /** Returns the id of the new segment, or of the one that an earlier attempt with the same token created. */
-    long createSegment(String name, RetentionPolicy retention, long creationToken, long commandSerial) {
+    long createSegment(
+            String name,
+            RetentionPolicy retention,
+            long creationToken,
+            OptionalLong expectedVersion,
+            long commandSerial) {
         RowCache.Entry<String, NameBinding> entry = names.pin(name, commandSerial);
         NameBinding existing = entry.getValue();
         if (existing != null) {
@@ -104,6 +114,7 @@ final class StateMachine {
             }
             throw new ContainerException(ErrorCode.SEGMENT_EXISTS, "segment '" + name + "' already exists");
         }
+        expectedVersion.ifPresent(version -> nameVersions.checkVersion(name, version));
         long segmentId = Math.multiplyExact(nextSerial++, Format.MAX_CONTAINERS) + containerId;
         var create = new LogOperation.CreateSegment(segmentId, name, retention, creationToken);
         entry.setValue(new NameBinding(segmentId, creationToken));
@@ -116,17 +127,24 @@ final class StateMachine {
         segment.apply(operation);
         if (segment.isDeleted()) {
             names.put(segment.getName(), null, commandSerial);
+            nameVersions.recordDeletion(segment.getName());
         }
         log.addOperation(operation, MemoryAccount.NAMED_OPERATION_BYTES);
     }
 
     /** Succeeds on a sealed segment too, so that a restarted client can learn which of its appends were applied. */
-    OpenedWriter openWriter(WriterKey key, long openToken, long commandSerial) {
+    OpenedWriter openWriter(WriterOpening opening, long openToken, NameScope scope, long commandSerial) {
+        WriterKey key = opening.key();
         SegmentState segment = requireSegment(key.segmentId(), commandSerial);
+        segment.checkAccess(scope);
         RowCache.Entry<WriterKey, WriterState> entry = pinWriter(key, commandSerial);
         WriterState writer = Objects.requireNonNullElseGet(entry.getValue(), WriterState::new);
         if (openToken != 0 && openToken == writer.getOpenToken()) {
             return new OpenedWriter(writer.getGeneration(), writer.getLastSequence());
+        }
+        long expectedGeneration = opening.expectedGeneration().orElse(writer.getGeneration());
+        if (expectedGeneration != writer.getGeneration()) {
+            throw Rejections.newVersionMismatch("writer " + key.writerId(), expectedGeneration, writer.getGeneration());
         }
         var open = new LogOperation.OpenWriter(
                 segment.getId(), key.writerId(), nextSerial++, writer.getLastSequence(), openToken);
@@ -140,8 +158,9 @@ final class StateMachine {
      * Returns the offset of the append. The generation is checked before deduplication, so that a fenced process cannot
      * mistake its successor's append for its own. Deduplication precedes the other checks, so that a retry succeeds.
      */
-    long append(Append append, @Nullable SegmentState segmentRow, @Nullable WriterState writerRow) {
+    long append(Append append, @Nullable SegmentState segmentRow, @Nullable WriterState writerRow, NameScope scope) {
         SegmentState segment = Rejections.requireSegment(append.segmentId(), segmentRow);
+        segment.checkAccess(scope);
         WriterState writer = requireGeneration(append, writerRow);
         if (append.sequence() <= writer.getLastSequence()) {
             return writer.findOffset(append.sequence())

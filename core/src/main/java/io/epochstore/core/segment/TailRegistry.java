@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TailEvent;
 import io.epochstore.core.log.LogChunk;
@@ -168,24 +169,25 @@ public final class TailRegistry {
         long includedCommitCount = commitCount;
         trackStep(
                 subscription,
-                context.getScheduler().fork("tail-lookup", () -> findTarget(segmentId, offset)),
+                context.getScheduler()
+                        .fork("tail-lookup", () -> findTarget(segmentId, offset, subscription.subscriber.getScope())),
                 target -> subscription.catchUp =
                         new CatchUp(target, includedCommitCount, source.openReader(segmentId, offset, target.length())),
                 _ -> {});
     }
 
     /** Committed bytes are right on a fenced owner too, so only a rejection needs a confirmation. Blocks. */
-    private SegmentInfo findTarget(long segmentId, long offset) {
+    private SegmentInfo findTarget(long segmentId, long offset, NameScope scope) {
         try {
-            return readTarget(segmentId, offset);
+            return readTarget(segmentId, offset, scope);
         } catch (ContainerException rejection) {
             context.getScheduler().await(confirmer.confirmOwnership());
             throw rejection;
         }
     }
 
-    private SegmentInfo readTarget(long segmentId, long offset) {
-        SegmentState segment = state.read(snapshot -> snapshot.requireSegment(segmentId));
+    private SegmentInfo readTarget(long segmentId, long offset, NameScope scope) {
+        SegmentState segment = state.read(snapshot -> snapshot.requireSegment(segmentId, scope));
         Rejections.checkReadable(segment, offset);
         return segment.toInfo();
     }

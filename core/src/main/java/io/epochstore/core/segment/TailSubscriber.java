@@ -1,6 +1,7 @@
 package io.epochstore.core.segment;
 
 import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.TailEvent;
 import io.epochstore.core.api.TailListener;
 import java.util.ArrayList;
@@ -11,11 +12,17 @@ import java.util.Map;
 /** One consumer's subscriptions and its undelivered events. Confined to the container's executor. */
 public final class TailSubscriber {
     private final TailListener listener;
+    private final NameScope scope;
     private final Map<Long, TailSubscription> subscriptionsById = new LinkedHashMap<>();
     private List<TailEvent> pendingEvents = new ArrayList<>();
 
-    public TailSubscriber(TailListener listener) {
+    public TailSubscriber(TailListener listener, NameScope scope) {
         this.listener = listener;
+        this.scope = scope;
+    }
+
+    NameScope getScope() {
+        return scope;
     }
 
     /** Reports at once that the subscription {@code subscriptionId} could not start. */

@@ -16,6 +16,7 @@ import io.epochstore.simulator.StoreFault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
@@ -46,7 +47,8 @@ class LifecycleTest {
                 (container, segmentId) -> container.findOffset(segmentId, 0),
                 (container, segmentId) -> container.openRead(segmentId, 0, 10),
                 (container, segmentId) -> container.truncateSegment(segmentId, 10),
-                (container, segmentId) -> container.setRetention(segmentId, RetentionPolicy.KEEP_ALL),
+                (container, segmentId) ->
+                        container.setRetention(segmentId, RetentionPolicy.KEEP_ALL, OptionalLong.of(0)),
                 (container, _) -> container.createSegment("truck", RetentionPolicy.KEEP_ALL, 0));
         requests.forEach(request -> runScenario(cluster -> {
             Container zombie = cluster.openContainer("a");

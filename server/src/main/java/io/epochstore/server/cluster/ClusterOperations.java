@@ -1,5 +1,6 @@
 package io.epochstore.server.cluster;
 
+import static io.epochstore.server.cluster.VersionMismatchException.checkVersion;
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +9,7 @@ import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -31,7 +33,7 @@ public final class ClusterOperations {
     }
 
     /** Hands a container off to {@code targetNodeId}, pins it there, and returns when that node serves it. */
-    public void moveContainer(int containerId, String targetNodeId) {
+    public void moveContainer(int containerId, String targetNodeId, OptionalLong expectedEpoch) {
         MemberEntry member = getLiveMember(targetNodeId);
         if (member.getDraining()) {
             throw new NodeNotFoundException("node " + targetNodeId + " is draining and accepts no container");
@@ -42,6 +44,10 @@ public final class ClusterOperations {
                 () -> awaitView(description, view -> isSettled(view.getContainer(containerId)));
         updateAssignment(settledView, assignment -> {
             if (assignment.getContainers(containerId).getOwner() != target) {
+                checkVersion(
+                        "container " + containerId,
+                        expectedEpoch,
+                        assignment.getContainers(containerId).getEpoch());
                 assignment.getContainersBuilder(containerId).setTarget(target).setPinned(true);
             }
         });
@@ -55,8 +61,9 @@ public final class ClusterOperations {
     }
 
     /** Excludes the current process of {@code nodeId} from placement, and returns when it has no container. */
-    public void drainNode(String nodeId) {
+    public void drainNode(String nodeId, OptionalLong expectedIncarnation) {
         long incarnation = getLiveMember(nodeId).getMember().getIncarnation();
+        checkVersion("node " + nodeId, expectedIncarnation, incarnation);
         if (!hasDestination(coordinator.getView(), incarnation) || !drainMember(incarnation)) {
             throw new NodeNotFoundException("no live node can accept the containers of node " + nodeId);
         }
@@ -74,8 +81,15 @@ public final class ClusterOperations {
     }
 
     /** Returns when the setting is stored. Each owner applies it when its watch fires. */
-    public void setRetentionPaused(boolean paused) {
-        updateAssignment(coordinator::getView, assignment -> assignment.setRetentionPaused(paused));
+    public void setRetentionPaused(boolean paused, long expectedVersion) {
+        updateAssignment(coordinator::getView, assignment -> {
+            long version = assignment.getRetentionPausedUpdateCount() + 1;
+            boolean alreadyApplied = expectedVersion > 0 && assignment.getRetentionPaused() == paused;
+            if (!alreadyApplied) {
+                checkVersion("the retention pause", OptionalLong.of(expectedVersion), version);
+            }
+            assignment.setRetentionPaused(paused).setRetentionPausedUpdateCount(version);
+        });
     }
 
     private static boolean isSettled(ContainerEntry entry) {

@@ -93,7 +93,10 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         MoveContainerResponse.Builder response = MoveContainerResponse.newBuilder();
         Supplier<MoveContainerResponse> operation = () -> {
             host.validateContainerId(request.getContainerId());
-            operations.moveContainer(request.getContainerId(), request.getTargetNodeId());
+            operations.moveContainer(
+                    request.getContainerId(),
+                    request.getTargetNodeId(),
+                    Calls.toOptional(request.hasExpectedVersion(), request.getExpectedVersion()));
             context.routingTable().findRoute(request.getContainerId()).ifPresent(response::setRoute);
             return response.build();
         };
@@ -102,12 +105,16 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
     @Override
     public void drainNode(DrainNodeRequest request, StreamObserver<AdminResponse> responses) {
-        forkAction(() -> operations.drainNode(request.getNodeId()), responses);
+        forkAction(
+                () -> operations.drainNode(
+                        request.getNodeId(),
+                        Calls.toOptional(request.hasExpectedVersion(), request.getExpectedVersion())),
+                responses);
     }
 
     @Override
     public void setRetentionPaused(SetRetentionPausedRequest request, StreamObserver<AdminResponse> responses) {
-        forkAction(() -> operations.setRetentionPaused(request.getPaused()), responses);
+        forkAction(() -> operations.setRetentionPaused(request.getPaused(), request.getExpectedVersion()), responses);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.epochstore.server.rpc;
 import io.epochstore.protocol.ProtocolLimits;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.OptionalLong;
 
 /** Steps that several calls share. */
 final class Calls {
@@ -22,5 +23,9 @@ final class Calls {
                 ? Status.OK
                 : Status.INVALID_ARGUMENT.withDescription(
                         "the batch has " + itemCount + " items; the limit is " + ProtocolLimits.MAX_BATCH_ITEMS);
+    }
+
+    static OptionalLong toOptional(boolean present, long value) {
+        return present ? OptionalLong.of(value) : OptionalLong.empty();
     }
 }

@@ -5,6 +5,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.server.cluster.NodeNotFoundException;
+import io.epochstore.server.cluster.VersionMismatchException;
 import io.epochstore.server.host.RequestException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,8 @@ final class Errors {
         return switch (failure) {
             case ContainerException exception -> toError(exception.getCode(), message, exception.getOffset());
             case RequestException exception -> createError(exception.getReason(), message);
+            case VersionMismatchException mismatch ->
+                toError(ErrorCode.VERSION_MISMATCH, message, mismatch.getCurrentVersion());
             case NodeNotFoundException _ -> createError(ErrorReason.NODE_NOT_FOUND, message);
             default -> {
                 LOG.error("A request failed unexpectedly", failure);
@@ -29,9 +32,8 @@ final class Errors {
     }
 
     static ErrorDetail toError(ErrorCode code, String message, long offset) {
-        return createError(toReason(code), message).toBuilder()
-                .setOffset(offset)
-                .build();
+        ErrorDetail.Builder error = createError(toReason(code), message).toBuilder();
+        return (code == ErrorCode.VERSION_MISMATCH ? error.setCurrentVersion(offset) : error.setOffset(offset)).build();
     }
 
     private static ErrorDetail createError(ErrorReason reason, String message) {
@@ -50,6 +52,8 @@ final class Errors {
             case OFFSET_OUT_OF_RANGE -> ErrorReason.OFFSET_OUT_OF_RANGE;
             case OFFSET_MISMATCH -> ErrorReason.OFFSET_MISMATCH;
             case SEQUENCE_GAP -> ErrorReason.SEQUENCE_GAP;
+            case VERSION_MISMATCH -> ErrorReason.VERSION_MISMATCH;
+            case ACCESS_DENIED -> ErrorReason.ACCESS_DENIED;
             case OVERLOADED -> ErrorReason.OVERLOADED;
             case NOT_OWNER -> ErrorReason.NOT_OWNER;
             case OUTCOME_UNKNOWN -> ErrorReason.OUTCOME_UNKNOWN;

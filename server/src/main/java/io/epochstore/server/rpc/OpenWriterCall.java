@@ -6,6 +6,7 @@ import static io.epochstore.server.rpc.Calls.completeCall;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.WriterOpening;
 import io.epochstore.protocol.v1.OpenWriterReply;
 import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
@@ -43,14 +44,15 @@ final class OpenWriterCall {
     }
 
     private void openWriters(int containerId, List<Integer> itemIndexes) {
-        List<WriterKey> writers = itemIndexes.stream()
+        List<WriterOpening> openings = itemIndexes.stream()
                 .map(request::getWriters)
-                .map(item ->
-                        new WriterKey(item.getSegmentId(), new UUID(item.getWriterIdHigh(), item.getWriterIdLow())))
+                .map(item -> new WriterOpening(
+                        new WriterKey(item.getSegmentId(), new UUID(item.getWriterIdHigh(), item.getWriterIdLow())),
+                        Calls.toOptional(item.hasExpectedVersion(), item.getExpectedVersion())))
                 .toList();
         router.dispatchRequest(
                 containerId,
-                container -> container.openWriters(writers, request.getOpenToken()),
+                container -> container.openWritersConditionally(openings, request.getOpenToken()),
                 outcomes -> addReplies(itemIndexes, position -> toReply(containerId, outcomes.get(position))),
                 error -> addReplies(
                         itemIndexes, _ -> OpenWriterReply.newBuilder().setError(error)));

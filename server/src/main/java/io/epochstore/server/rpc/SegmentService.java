@@ -37,6 +37,7 @@ import io.epochstore.server.host.RequestException;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -59,7 +60,10 @@ public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplB
         respondWithSegment(
                 router.getContainerOfName(request.getName()),
                 container -> container.createSegment(
-                        request.getName(), toPolicy(request.getRetention()), request.getCreationToken()),
+                        request.getName(),
+                        toPolicy(request.getRetention()),
+                        request.getCreationToken(),
+                        Calls.toOptional(request.hasExpectedVersion(), request.getExpectedVersion())),
                 responses);
     }
 
@@ -93,7 +97,10 @@ public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplB
     public void setRetention(SetRetentionRequest request, StreamObserver<SegmentResponse> responses) {
         respondWithSegment(
                 getContainerOfSegment(request.getSegmentId()),
-                container -> container.setRetention(request.getSegmentId(), toPolicy(request.getRetention())),
+                container -> container.setRetention(
+                        request.getSegmentId(),
+                        toPolicy(request.getRetention()),
+                        OptionalLong.of(request.getExpectedVersion())),
                 responses);
     }
 

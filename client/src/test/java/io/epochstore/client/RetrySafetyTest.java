@@ -1,0 +1,106 @@
+package io.epochstore.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.SegmentResponse;
+import io.grpc.Status;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What the client sends and reports when a reply is lost or a result has not reached the application. */
+class RetrySafetyTest extends ScriptedClusterFixture {
+    private static final int WINDOW = ProtocolLimits.MAX_UNACKNOWLEDGED_APPENDS;
+
+    @Test
+    void setRetentionIsNotRepeatedOverNewerPolicy() throws Exception {
+        var result = client.setRetention(SEGMENT_ID, RetentionPolicy.KEEP_ALL);
+        nodeA.retentionChanges.take().complete(createMismatch(4));
+        nodeA.retentionChanges.take().fail(Status.UNAVAILABLE);
+
+        var retry = nodeA.retentionChanges.take();
+        retry.complete(createMismatch(6));
+
+        assertThat(retry.request().getExpectedVersion()).isEqualTo(4);
+        assertFailed(result, OutcomeUnknownException.class);
+        assertThat(nodeA.retentionChanges).isEmpty();
+    }
+
+    @Test
+    void setRetentionFollowsVersionsWhileNoAttemptCanHaveApplied() throws Exception {
+        var result = client.setRetention(SEGMENT_ID, RetentionPolicy.KEEP_ALL);
+        nodeA.retentionChanges.take().fail(Status.UNAVAILABLE);
+        nodeA.retentionChanges.take().complete(createMismatch(4));
+        nodeA.retentionChanges.take().complete(createMismatch(5));
+
+        var last = nodeA.retentionChanges.take();
+        last.complete(SegmentResponse.getDefaultInstance());
+
+        assertThat(last.request().getExpectedVersion()).isEqualTo(5);
+        assertThat(result.join().retention()).isEqualTo(RetentionPolicy.KEEP_ALL);
+    }
+
+    @Test
+    void truncationAboveLengthIsUnknownWhileDelayedCopyCanApply() throws Exception {
+        var result = client.truncateSegment(SEGMENT_ID, 100);
+        nodeA.truncations.take().fail(Status.UNAVAILABLE);
+        nodeA.truncations
+                .take()
+                .complete(SegmentResponse.newBuilder()
+                        .setError(ErrorDetail.newBuilder().setReason(ErrorReason.OFFSET_OUT_OF_RANGE))
+                        .build());
+
+        assertFailed(result, OutcomeUnknownException.class);
+    }
+
+    @Test
+    void undeliveredResultsAreNeitherAcknowledgedNorDisplaced() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        SegmentWriter otherWriter = openWriter(nodeA, SEGMENT_ID);
+        var callbackRelease = new CompletableFuture<Void>();
+        var firstCallback = writer.append(PAYLOAD).thenRun(callbackRelease::join);
+        var results =
+                Stream.generate(() -> writer.append(PAYLOAD)).limit(WINDOW).toList();
+        var received = nodeA.takeAppends(WINDOW);
+        received.subList(0, WINDOW - 1).forEach(append -> append.acknowledge(0));
+        received.get(WINDOW - 1).refuse(ErrorReason.OVERLOADED);
+
+        var resent = nodeA.takeAppend();
+        assertThat(resent.header().getAcknowledgedSequence()).isZero();
+        resent.acknowledge(0);
+        assertThat(otherWriter.append(PAYLOAD)).isNotDone();
+        assertThat(nodeA.takeAppend().getSequence()).isEqualTo(1);
+
+        callbackRelease.complete(null);
+        firstCallback.join();
+        assertThat(nodeA.takeAppend().getSequence()).isEqualTo(results.size() + 1);
+    }
+
+    @Test
+    void callbackThatFillsAppendBufferDoesNotDeadlock() throws Exception {
+        reconnectClient(createConfig().setAppendBufferBytes(1 << 20));
+        int appendCount = 8 * WINDOW;
+        var results = client.openWriter(SEGMENT_ID)
+                .thenApply(writer -> Stream.generate(() -> writer.append(PAYLOAD))
+                        .limit(appendCount)
+                        .toList());
+        acceptOpen(nodeA, 0);
+
+        for (int count = 0; count < appendCount; count += WINDOW) {
+            nodeA.takeAppends(WINDOW).forEach(append -> append.acknowledge(0));
+        }
+
+        assertThat(results.join().get(appendCount - 1).join().sequence()).isEqualTo(appendCount);
+    }
+
+    private static SegmentResponse createMismatch(long currentVersion) {
+        return SegmentResponse.newBuilder()
+                .setError(ErrorDetail.newBuilder()
+                        .setReason(ErrorReason.VERSION_MISMATCH)
+                        .setCurrentVersion(currentVersion))
+                .build();
+    }
+}

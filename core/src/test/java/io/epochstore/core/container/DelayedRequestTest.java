@@ -1,0 +1,102 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.WriterOpening;
+import io.epochstore.core.container.TestCluster.Writer;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A copy of a request that arrives after later requests, at the same owner or at its successor, has no effect. */
+class DelayedRequestTest {
+    private static final RetentionPolicy ONE_BYTE = new RetentionPolicy(0, 1);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delayedSetRetentionKeepsNewerPolicy(boolean checkpointed) {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            long segmentId = cluster.createSegment(first, "truck").segmentId();
+            cluster.await(first.setRetention(segmentId, ONE_BYTE, OptionalLong.of(1)));
+            cluster.await(first.setRetention(segmentId, ONE_BYTE, OptionalLong.of(1)));
+            cluster.await(first.setRetention(segmentId, RetentionPolicy.KEEP_ALL, OptionalLong.of(2)));
+            if (checkpointed) {
+                cluster.await(first.checkpointNow());
+            }
+
+            Container second = cluster.openContainer("b");
+
+            assertThat(awaitMismatch(cluster, second.setRetention(segmentId, ONE_BYTE, OptionalLong.of(1))))
+                    .hasValue(3);
+            assertThat(cluster.await(second.getSegmentInfo(segmentId)).retention())
+                    .isEqualTo(RetentionPolicy.KEEP_ALL);
+        });
+    }
+
+    @Test
+    void settingUnchangedPolicyRefusesUndeliveredRequest() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            long segmentId = cluster.createSegment(container, "truck").segmentId();
+            OptionalLong version = awaitMismatch(
+                    cluster, container.setRetention(segmentId, RetentionPolicy.KEEP_ALL, OptionalLong.of(0)));
+            cluster.await(container.setRetention(segmentId, RetentionPolicy.KEEP_ALL, version));
+
+            cluster.assertFailure(ErrorCode.VERSION_MISMATCH, container.setRetention(segmentId, ONE_BYTE, version));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delayedCreateDoesNotRestoreDeletedName(boolean takenOver) {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            OptionalLong version =
+                    awaitMismatch(cluster, first.createSegment("truck", ONE_BYTE, 7, OptionalLong.of(0)));
+            long segmentId = cluster.await(first.createSegment("truck", ONE_BYTE, 7, version))
+                    .segmentId();
+            cluster.await(first.deleteSegment(segmentId));
+            cluster.await(first.createSegment("other", ONE_BYTE, 8, version));
+            Container owner = takenOver ? cluster.openContainer("b") : first;
+
+            OptionalLong newVersion = awaitMismatch(cluster, owner.createSegment("truck", ONE_BYTE, 7, version));
+
+            SegmentInfo recreated =
+                    cluster.await(owner.createSegment("truck", RetentionPolicy.KEEP_ALL, 9, newVersion));
+            cluster.assertFailure(ErrorCode.SEGMENT_NOT_FOUND, owner.deleteSegment(segmentId));
+            assertThat(cluster.await(owner.getSegmentInfo("truck"))).isEqualTo(recreated);
+        });
+    }
+
+    @Test
+    void delayedOpenDoesNotFenceLiveWriter() {
+        runScenario(cluster -> {
+            Writer writer = cluster.createSegment(cluster.openContainer("a"), "truck");
+            Container second = cluster.openContainer("b");
+            var delayed = new WriterOpening(new WriterKey(writer.segmentId(), writer.writerId()), OptionalLong.of(0));
+
+            for (int copy = 0; copy < 2; copy++) {
+                var result = second.openWritersConditionally(List.of(delayed), 7)
+                        .thenApply(outcomes -> outcomes.getFirst().getOrThrow());
+                assertThat(awaitMismatch(cluster, result)).hasValue(writer.generation());
+            }
+        });
+    }
+
+    /** Returns the current version that the refusal of {@code request} reports. */
+    private static OptionalLong awaitMismatch(TestCluster cluster, CompletableFuture<?> request) {
+        cluster.assertFailure(ErrorCode.VERSION_MISMATCH, request);
+        return OptionalLong.of(((ContainerException) request.exceptionNow()).getOffset());
+    }
+}
