@@ -1,6 +1,7 @@
 package io.epochstore.core.checkpoint;
 
 import io.epochstore.core.journal.JournalEdit;
+import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.TableChunkDescriptor;
 import io.epochstore.core.layout.TableKey;
 import io.epochstore.core.metadata.MetadataBatch;
@@ -105,7 +106,9 @@ public final class Publisher implements AutoCloseable {
             tableStore.planMerge(tables).ifPresent(this::startMerge);
         }
         // While level 0 is full, only the merge that relieves it is published.
-        boolean takesBatch = waiting.due && !tableStore.isLevel0Full(tables);
+        boolean takesBatch =
+                (waiting.due || GarbageSpill.isDue(versions.getCurrent().journal()))
+                        && !tableStore.isLevel0Full(tables);
         if (publishing || (!takesBatch && unpublishedMerge == null)) {
             return;
         }
@@ -125,6 +128,10 @@ public final class Publisher implements AutoCloseable {
         timer.cancel();
         Batch batch = waiting;
         waiting = new Batch();
+        JournalState journal = versions.getCurrent().journal();
+        if (GarbageSpill.isDue(journal)) {
+            batch.transactions.add(transaction -> GarbageSpill.moveMarks(journal, transaction));
+        }
         return batch;
     }
 

@@ -238,7 +238,7 @@ final class ContainerLifecycle {
     }
 
     private void onHandoffRefused(ContainerException failure) {
-        if (phase != Phase.HANDING_OFF) {
+        if (phase != Phase.HANDING_OFF && phase != Phase.TERMINATED) {
             terminateAfterFailure(failure);
         }
     }

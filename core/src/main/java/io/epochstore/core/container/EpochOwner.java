@@ -2,6 +2,7 @@ package io.epochstore.core.container;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.checkpoint.Checkpointer;
 import io.epochstore.core.checkpoint.Publisher;
@@ -18,6 +19,7 @@ import io.epochstore.core.segment.SegmentQueries;
 import io.epochstore.core.segment.SegmentSource;
 import io.epochstore.core.segment.TailRegistry;
 import io.epochstore.core.takeover.RecoveredState;
+import io.epochstore.objectstore.ObjectStoreException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -101,7 +103,13 @@ final class EpochOwner implements CommitListener {
 
     CompletableFuture<Void> startMaintenance(Consumer<BackgroundWork> action) {
         return context.translateFailures(context.getScheduler().forkAction("admin", () -> {
-            action.accept(background);
+            try {
+                action.accept(background);
+            } catch (ObjectStoreException failure) {
+                // Deletions and listings are not needed to serve, so their failure must not stop the epoch.
+                throw new ContainerException(
+                        ErrorCode.OVERLOADED, "the store refused a maintenance request: " + failure.getMessage());
+            }
             // A fenced owner finds nothing to do, which says nothing about its successor's backlog.
             context.throwIfSuperseded();
         }));

@@ -31,6 +31,9 @@ public record JournalState(
     /** The first journal slot of an epoch. */
     public static final long FIRST_SLOT = 1;
 
+    /** Above this many garbage ranges an owner moves marks into the tables. A stored version may have more. */
+    public static final int GARBAGE_RANGE_LIMIT = 128;
+
     public JournalState {
         tables = List.copyOf(tables);
         inheritedLog = List.copyOf(inheritedLog);

@@ -4,6 +4,7 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.checkpoint.CheckpointSettings;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.gc.GcSettings;
@@ -12,6 +13,7 @@ import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -122,6 +124,49 @@ class CollectionTest {
             cluster.sleepMillis(120_000);
             assertThat(cluster.findKeys("/segment/")).isEmpty();
             assertThat(container.getStatus().backlog().gc().garbageChunks()).isZero();
+        });
+    }
+
+    @Test
+    void failedCollectionRequestDoesNotStopTheContainer() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            injectDeleteFault(cluster, new StoreFault.Fail(ObjectStoreException.Kind.THROTTLED));
+            Writer writer = writeChunks(cluster, container, 1);
+
+            assertThat(cluster.assertFailure(ErrorCode.OVERLOADED, container.collectNow()))
+                    .hasMessageContaining("THROTTLED");
+            assertThat(cluster.append(container, writer.newAppend(2, "x"))).isEqualTo(10);
+        });
+    }
+
+    @Test
+    void journalStaysBoundedWhileDeletionsFail() {
+        runScenario(cluster -> {
+            injectDeleteFault(cluster, new StoreFault.Fail(ObjectStoreException.Kind.REJECTED));
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            int takeoverCount = 150;
+            for (int sequence = 1; sequence <= takeoverCount; sequence++) {
+                cluster.append(container, writer.newAppend(sequence, "x"));
+                cluster.await(container.checkpointNow());
+                container.close();
+                container = cluster.openContainer("a");
+            }
+
+            Map<String, byte[]> objects = cluster.store.getBackingStore().getObjects();
+            assertThat(cluster.findKeys("/epoch/").stream()
+                            .mapToInt(key -> objects.get(key).length)
+                            .max()
+                            .orElseThrow())
+                    .as("size of the largest epoch record")
+                    .isLessThan(4096);
+
+            injectDeleteFault(cluster, new StoreFault.None());
+            cluster.await(container.collectNow());
+            assertThat(cluster.findKeys("/log/")).as("permanent log seals").hasSize(takeoverCount);
+            assertThat(cluster.findKeys("/E1/journal/")).hasSize(1);
+            assertThat(cluster.readAll(container, writer)).isEqualTo("x".repeat(takeoverCount));
         });
     }
 
