@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 final class AcknowledgedAppendsAreDurable implements Invariant {
     @Override
     public void checkHistory(History history) {
+        var commitTimes = new CommitTimes(history);
         for (History segment : history.splitBySegment()) {
             NavigableMap<Long, Acknowledged> appends = segment.indexAppendsByOffset();
             segment.getEvents(Delivered.class).forEach(delivery -> checkBytes(delivery, appends));
@@ -29,7 +30,7 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
                     require(!append.span().precedes(observed.span()), "%s lacks %s", observed, append);
                 }
             }
-            checkTruncation(segment, appends.values());
+            checkTruncation(segment, appends.values(), commitTimes);
             List<DeleteRequested> deletes = segment.getEvents(DeleteRequested.class);
             for (Absent absent : segment.getEvents(Absent.class)) {
                 require(
@@ -62,13 +63,10 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
         }
     }
 
-    private void checkTruncation(History segment, Collection<Acknowledged> appends) {
+    private void checkTruncation(History segment, Collection<Acknowledged> appends, CommitTimes commitTimes) {
         List<TruncateRequested> truncations = segment.getEvents(TruncateRequested.class);
         List<RetentionRequested> policies = segment.getEvents(RetentionRequested.class);
-        if (!policies.isEmpty() && !segment.getEvents(DeleteRequested.class).isEmpty()) {
-            // A deletion can leave appends with an unknown outcome, so the limit that a policy implies is unknown too.
-            return;
-        }
+
         for (Observed observed : segment.getEvents(Observed.class)) {
             Span span = observed.span();
             long limit = LongStream.concat(
@@ -78,24 +76,24 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
                             policies.stream()
                                     .filter(request -> request.tick() < span.endTick())
                                     .mapToLong(request ->
-                                            computeRetentionLimit(request.policy(), appends, span.endMillis())))
+                                            computeRetentionLimit(request.policy(), appends, commitTimes, observed)))
                     .reduce(0, Math::max);
             require(observed.info().startOffset() <= limit, "%s is truncated beyond offset %s", observed, limit);
         }
     }
 
+    /** Returns the highest start offset that {@code policy} permits in {@code observed}. */
     private static long computeRetentionLimit(
-            RetentionPolicy policy, Collection<Acknowledged> appends, long timeMillis) {
+            RetentionPolicy policy, Collection<Acknowledged> appends, CommitTimes commitTimes, Observed observed) {
+        long length = observed.info().length();
+        long cutoffMillis = observed.span().endMillis() - policy.maxAgeMillis();
+        long firstUnexpiredOffset = appends.stream()
+                .filter(append -> commitTimes.getMinCommitMillis(append) > cutoffMillis)
+                .mapToLong(Acknowledged::offset)
+                .findFirst()
+                .orElse(length);
         return Math.max(
-                policy.maxAgeMillis() == 0 ? 0 : computeMaxLength(appends, timeMillis - policy.maxAgeMillis()),
-                policy.maxSizeBytes() == 0 ? 0 : computeMaxLength(appends, timeMillis) - policy.maxSizeBytes());
-    }
-
-    /** Returns an upper bound on the segment's length at {@code timeMillis}. */
-    private static long computeMaxLength(Collection<Acknowledged> appends, long timeMillis) {
-        return appends.stream()
-                .filter(append -> append.payload().createMillis() <= timeMillis)
-                .mapToLong(Acknowledged::getEndOffset)
-                .reduce(0, Math::max);
+                policy.maxAgeMillis() == 0 ? 0 : firstUnexpiredOffset,
+                policy.maxSizeBytes() == 0 ? 0 : length - policy.maxSizeBytes());
     }
 }

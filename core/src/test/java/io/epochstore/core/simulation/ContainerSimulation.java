@@ -6,15 +6,13 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.fsck.Fsck;
 import io.epochstore.core.fsck.FsckOptions;
 import io.epochstore.core.fsck.FsckReport;
-import io.epochstore.core.layout.ChunkKey;
-import io.epochstore.core.layout.Envelope;
 import io.epochstore.core.layout.Format;
-import io.epochstore.core.layout.LogKey;
-import io.epochstore.core.layout.PackKey;
-import io.epochstore.core.layout.SegmentChunkKey;
 import io.epochstore.core.simulation.History.Absent;
+import io.epochstore.core.simulation.History.Acknowledged;
 import io.epochstore.core.simulation.History.DataRemained;
 import io.epochstore.core.simulation.History.NodeStopped;
+import io.epochstore.core.simulation.History.Payload;
+import io.epochstore.core.simulation.History.RequestUnanswered;
 import io.epochstore.core.simulation.History.Response;
 import io.epochstore.core.simulation.History.Span;
 import io.epochstore.core.simulation.History.Stalled;
@@ -30,7 +28,7 @@ import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,9 +38,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
-/** One run: a workload under faults, a takeover without faults, a read-back by a new process, and the deletion of everything. */
+/** One run: a workload under faults, recovery, a read-back by a new process, and the deletion of everything. */
 final class ContainerSimulation {
-    private static final Duration FAULT_PHASE_DURATION = Duration.ofSeconds(45);
+    private static final List<Integer> CONTAINER_COUNTS = List.of(1, 1, 2, 3);
     private static final Duration LIVENESS_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
     private static final int DELETES_PER_STORE_CHECK = 8;
@@ -58,6 +56,8 @@ final class ContainerSimulation {
     private final SimulatedObjectStore store;
     private final SimulatedCluster cluster;
     private final RequestRouter router;
+    private final StoreMonitor monitor;
+    private final RunContext run;
 
     private ContainerSimulation(
             Simulation simulation,
@@ -70,54 +70,92 @@ final class ContainerSimulation {
         scheduler = environment.scheduler();
         choices = new RandomChoices(environment.random());
         store = new SimulatedObjectStore(simulation);
-        cluster = new SimulatedCluster(simulation, store, storeDecorator, choices.drawConfig(), history);
-        router = new RequestRouter(simulation, cluster, history, choices);
+        cluster = new SimulatedCluster(
+                simulation,
+                store,
+                storeDecorator,
+                choices.drawElement(CONTAINER_COUNTS),
+                choices.drawConfig(),
+                history);
+        monitor = new StoreMonitor(store.getBackingStore(), history);
+        run = new RunContext(simulation, scheduler, store, cluster, history, choices);
+        router = new RequestRouter(run);
     }
 
     static Result runSeed(long seed) {
-        return runSeed(seed, UnaryOperator.identity());
+        return runSeed(seed, RandomFaults.SCHEDULE, UnaryOperator.identity());
     }
 
     /** Runs {@code seed}; {@code storeDecorator} wraps each node's store client, so that a test can break the store's contract. */
-    static Result runSeed(long seed, UnaryOperator<ObjectStore> storeDecorator) {
+    static Result runSeed(long seed, FaultSchedule faults, UnaryOperator<ObjectStore> storeDecorator) {
         var simulation = new Simulation(seed, 5_000_000);
         var history = new History();
-        simulation.run(
-                environment -> new ContainerSimulation(simulation, environment, history, storeDecorator).runPhases());
+        simulation.run(environment ->
+                new ContainerSimulation(simulation, environment, history, storeDecorator).runPhases(faults));
         return new Result(history, simulation.getFingerprint());
     }
 
-    private void runPhases() {
+    private void runPhases(FaultSchedule faults) {
+        store.addObserver(monitor::observeRequest);
         store.addObserver(request -> {
-            if (request.operation() == StoreRequest.Operation.DELETE && choices.drawOneIn(DELETES_PER_STORE_CHECK)) {
+            if (request.operation() == StoreRequest.Operation.DELETE
+                    && choices.drawOneIn(
+                            DELETES_PER_STORE_CHECK * cluster.getContainerIds().size())) {
                 scheduler.start("store-check", () -> recordStoreCheck(false));
             }
         });
-        var workload = new Workload(simulation, scheduler, router, history, choices);
+        var workload = new Workload(run, router);
         takeOverOnNewNode();
         workload.startClients();
-        new FaultDriver(simulation, store, cluster, choices).injectFaults(scheduler, FAULT_PHASE_DURATION);
-        takeOverOnNewNode();
+        faults.injectFaults(run);
+        // A takeover would hide an owner that the faults have left blocked, so half of the runs keep their owners.
+        if (choices.drawOneIn(2)) {
+            takeOverOnNewNode();
+        } else {
+            cluster.startNode();
+        }
         CompletableFuture<Void> drained = workload.stopClients();
-        long faultsEndMillis = simulation.getTimeMillis() + FaultDriver.MAX_FAULT_DURATION.toMillis();
-        if (waitUntil(
-                "resolve pending appends", () -> drained.isDone() && simulation.getTimeMillis() > faultsEndMillis)) {
+        long faultsEndMillis = simulation.getTimeMillis() + FaultSchedule.MAX_FAULT_MILLIS + 1000;
+        boolean recovered = waitUntil(
+                "answer all requests",
+                () -> drained.isDone()
+                        && simulation.getTimeMillis() > faultsEndMillis
+                        && cluster.getUnansweredRequests().isEmpty());
+        recordUnansweredRequests();
+        if (recovered) {
             Futures.getCompleted(drained);
+            retryOnEachContainer("checkpoint", context -> context.callContainer(Container::checkpointNow));
             takeOverOnNewNode();
             readBackAndDeleteSegments();
             awaitCollection();
         }
         stopNodes();
+        countRetriesAcrossEpochs();
     }
 
     private void takeOverOnNewNode() {
-        cluster.openInstance(cluster.assignInstance(cluster.startNode()), TakeoverHint.NONE, true);
+        Node node = cluster.startNode();
+        cluster.getContainerIds().forEach(containerId -> takeOverWithoutFaults(containerId, node));
         scheduler.sleep(Duration.ofSeconds(2));
+    }
+
+    private void takeOverWithoutFaults(int containerId, Node node) {
+        cluster.openInstance(cluster.assignInstance(containerId, node), TakeoverHint.NONE, true);
+    }
+
+    private void countRetriesAcrossEpochs() {
+        Map<Payload, Long> epochs = new HashMap<>();
+        for (Acknowledged append : history.getEvents(Acknowledged.class)) {
+            Long previousEpoch = epochs.put(append.payload(), append.span().servingEpoch());
+            history.countIf(
+                    previousEpoch != null && previousEpoch < append.span().servingEpoch(),
+                    RarePath.RETRY_ACKNOWLEDGED_BY_LATER_EPOCH);
+        }
     }
 
     private void readBackAndDeleteSegments() {
         var reads = new ReadRequests(history, choices);
-        retryRequest("read back all segments", context -> {
+        retryOnEachContainer("read back all segments", context -> {
             context.callContainer(container -> container.setRetentionPaused(true));
             if (choices.drawOneIn(2)) {
                 context.callContainer(Container::compactNow);
@@ -129,12 +167,14 @@ final class ContainerSimulation {
             history.getEvents(Response.class).stream()
                     .map(Response::segmentId)
                     .distinct()
+                    .filter(segmentId -> SimulatedCluster.getContainerId(segmentId)
+                            == context.getContainer().getStatus().containerId())
                     .filter(segmentId -> !listedIds.contains(segmentId))
                     .forEach(segmentId -> history.addEvent(new Absent(segmentId, span)));
             listedIds.forEach(segmentId -> reads.readRetainedBytes(context, segmentId));
         });
         // Not recorded: the invariants treat the segments as complete up to the read-back.
-        retryRequest(
+        retryOnEachContainer(
                 "delete all segments",
                 context -> context.callContainer(container -> container.listSegments("", "", Limits.MAX_PAGE_SIZE))
                         .forEach(
@@ -146,26 +186,40 @@ final class ContainerSimulation {
         if (choices.drawOneIn(2)) {
             waitUntil(
                     "collect in the background",
-                    () -> findDataKeys().isEmpty() && !checkStore().hasProblems());
+                    () -> monitor.findDataKeys().isEmpty() && !checkStore().hasProblems());
         } else {
             // One audit is complete only if no zombie writes after its listing.
-            cluster.getLiveInstances().stream()
-                    .filter(instance -> !instance.equals(cluster.getAssignedInstance()))
-                    .forEach(zombie -> zombie.container().close());
+            waitUntil("zombies terminate", this::probeZombies);
             scheduler.sleep(Duration.ofSeconds(1));
-            retryRequest("collect and audit", context -> {
+            retryOnEachContainer("collect and audit", context -> {
                 context.callContainer(Container::collectNow);
                 context.callContainer(container -> container.auditNow(Format.FIRST_EPOCH));
             });
         }
         recordStoreCheck(true);
-        findDataKeys().forEach(key -> history.addEvent(new DataRemained(key)));
+        monitor.findDataKeys().forEach(key -> history.addEvent(new DataRemained(key.format())));
+    }
+
+    /** Sends each zombie a query, which must make it terminate. Returns true if there was no zombie. */
+    private boolean probeZombies() {
+        List<Instance> zombies = cluster.getLiveInstances().stream()
+                .filter(instance -> !instance.equals(cluster.getAssignedInstance(instance.containerId())))
+                .toList();
+        for (Instance zombie : zombies) {
+            scheduler.awaitCompletion(
+                    router.sendToInstance(
+                            zombie,
+                            "probe",
+                            context -> context.callContainer(container -> container.listSegments("", "", 1))),
+                    POLL_INTERVAL);
+        }
+        return zombies.isEmpty();
     }
 
     private void stopNodes() {
         cluster.getLiveInstances().forEach(instance -> instance.container().close());
         scheduler.sleep(Duration.ofMinutes(2));
-        router.recordUnansweredRequests();
+        recordUnansweredRequests();
         for (Node node : cluster.getNodes()) {
             history.addEvent(new NodeStopped(
                     node.process().getName(),
@@ -174,14 +228,21 @@ final class ContainerSimulation {
         }
     }
 
-    private void retryRequest(String name, Consumer<RequestContext> handler) {
-        waitUntil(
-                name,
-                () -> RequestRouter.awaitResponse(scheduler, router.sendAction(name, handler), LIVENESS_TIMEOUT)
-                        .isPresent());
+    private void recordUnansweredRequests() {
+        cluster.getUnansweredRequests().forEach(request -> history.addEvent(new RequestUnanswered(request)));
     }
 
-    /** Polls {@code condition}, and meanwhile replaces an owner that a late contender has fenced. Returns false on a timeout. */
+    private void retryOnEachContainer(String name, Consumer<RequestContext> handler) {
+        for (int containerId : cluster.getContainerIds()) {
+            waitUntil(
+                    name,
+                    () -> RequestRouter.awaitResponse(
+                                    scheduler, router.sendAction(containerId, name, handler), LIVENESS_TIMEOUT)
+                            .isPresent());
+        }
+    }
+
+    /** Polls {@code condition}, and meanwhile replaces owners that were killed or fenced. Returns false on a timeout. */
     private boolean waitUntil(String step, BooleanSupplier condition) {
         long deadlineMillis = simulation.getTimeMillis() + LIVENESS_TIMEOUT.toMillis();
         while (!condition.getAsBoolean()) {
@@ -189,29 +250,14 @@ final class ContainerSimulation {
                 history.addEvent(new Stalled(step));
                 return false;
             }
-            Instance assigned = cluster.getAssignedInstance();
-            if (!assigned.isAlive()) {
-                cluster.openInstance(cluster.assignInstance(assigned.node()), TakeoverHint.NONE, true);
+            for (int containerId : cluster.getContainerIds()) {
+                if (!cluster.getAssignedInstance(containerId).isAlive()) {
+                    takeOverWithoutFaults(containerId, cluster.getNodes().getLast());
+                }
             }
             scheduler.sleep(POLL_INTERVAL);
         }
         return true;
-    }
-
-    private List<String> findDataKeys() {
-        return store.getBackingStore().getObjects().entrySet().stream()
-                .filter(object -> holdsUserData(object.getKey(), object.getValue()))
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    private static boolean holdsUserData(String key, byte[] content) {
-        return switch (ChunkKey.parse(key).orElseThrow()) {
-            case PackKey _, SegmentChunkKey _ -> true;
-            case LogKey slot ->
-                !Arrays.equals(content, Envelope.encodeSeal(SimulatedCluster.CLUSTER.clusterId(), slot));
-            default -> false;
-        };
     }
 
     private void recordStoreCheck(boolean settled) {
@@ -222,6 +268,6 @@ final class ContainerSimulation {
     private FsckReport checkStore() {
         var copy = new InMemoryObjectStore(simulation::getTimeMillis);
         copy.getObjects().putAll(store.getBackingStore().getObjects());
-        return new Fsck(copy, SimulatedCluster.CLUSTER, environment, FsckOptions.FULL).run();
+        return new Fsck(copy, cluster.getClusterRecord(), environment, FsckOptions.FULL).run();
     }
 }

@@ -2,13 +2,9 @@ package io.epochstore.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.core.simulation.History.Acknowledged;
-import io.epochstore.core.simulation.History.Delivered;
 import io.epochstore.core.simulation.History.Response;
-import io.epochstore.core.simulation.History.TakeoverCompleted;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,26 +15,41 @@ class ContainerSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
     private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 100);
 
-    private final AtomicLong takeoverCount = new AtomicLong();
-    private final AtomicLong acknowledgementCount = new AtomicLong();
-    private final AtomicLong deliveryCount = new AtomicLong();
+    private static final long PAUSE_STRIDE = Long.getLong("simulation.pauseStride", 50);
+    private static final long PAUSE_SEED = 1;
+
+    /** The number of seeds from which every rare path must be reached. */
+    private static final long FULL_COVERAGE_SEED_COUNT = 2000;
+
+    private final RunChecker checker = new RunChecker();
 
     @Test
-    void invariantsHoldUnderFaults() {
-        List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-                .parallel()
-                .mapToObj(this::checkSeed)
-                .flatMap(Optional::stream)
-                .toList();
+    void invariantsHoldUnderRandomFaults() {
+        List<AssertionError> failures = checker.checkSeeds(FIRST_SEED, SEED_COUNT);
 
-        System.out.printf(
-                "%d seeds: %s takeovers, %s acknowledgements, %s buffers read%n",
-                SEED_COUNT, takeoverCount, acknowledgementCount, deliveryCount);
-        if (!failures.isEmpty()) {
-            failures.forEach(failure -> System.out.println(failure.getMessage()));
-            throw new AssertionError(failures.size() + " of " + SEED_COUNT + " seeds failed", failures.getFirst());
+        for (RarePath path : RarePath.values()) {
+            System.out.printf("%-36s %,10d%n", path, checker.getCount(path));
         }
-        assertThat(acknowledgementCount).hasPositiveValue();
+        assertNoFailures(failures);
+        if (SEED_COUNT >= FULL_COVERAGE_SEED_COUNT) {
+            assertThat(RarePath.values()).allMatch(path -> checker.getCount(path) > 0, "reached");
+        }
+        assertThat(checker.getAcknowledgementCount()).isPositive();
+    }
+
+    @Test
+    void invariantsHoldWithAPauseAtEachStoreCall() {
+        var withoutPause = new PauseAtStoreCall(-1);
+        ContainerSimulation.runSeed(PAUSE_SEED, withoutPause, UnaryOperator.identity());
+        long runCount = withoutPause.getCallCount() / PAUSE_STRIDE;
+        System.out.printf("Pausing at %d of %d store calls%n", runCount, withoutPause.getCallCount());
+
+        assertNoFailures(checker.checkRuns(
+                "store call",
+                LongStream.range(0, runCount).map(index -> index * PAUSE_STRIDE),
+                callIndex -> ContainerSimulation.runSeed(
+                        PAUSE_SEED, new PauseAtStoreCall(callIndex), UnaryOperator.identity())));
+        assertThat(checker.getAcknowledgementCount()).isPositive();
     }
 
     @ParameterizedTest
@@ -53,16 +64,13 @@ class ContainerSimulationTest {
                 .isEqualTo(first.history().getEvents(Response.class));
     }
 
-    private Optional<AssertionError> checkSeed(long seed) {
-        try {
-            History history = ContainerSimulation.runSeed(seed).history();
-            takeoverCount.addAndGet(history.getEvents(TakeoverCompleted.class).size());
-            acknowledgementCount.addAndGet(history.getEvents(Acknowledged.class).size());
-            deliveryCount.addAndGet(history.getEvents(Delivered.class).size());
-            Invariant.listInvariants().forEach(invariant -> invariant.checkHistory(history));
-            return Optional.empty();
-        } catch (AssertionError | RuntimeException failure) {
-            return Optional.of(new AssertionError("seed " + seed + ": " + failure.getMessage(), failure));
+    private static void assertNoFailures(List<AssertionError> failures) {
+        if (!failures.isEmpty()) {
+            failures.forEach(failure -> System.out.println(failure.getMessage()));
+            throw new AssertionError(
+                    failures.size() + " runs failed, first "
+                            + failures.getFirst().getMessage(),
+                    failures.getFirst());
         }
     }
 }

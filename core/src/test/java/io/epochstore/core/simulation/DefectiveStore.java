@@ -43,8 +43,7 @@ record DefectiveStore(ObjectStore delegate, Defect defect) implements ObjectStor
             return CreateResult.CREATED;
         }
         if (defect == Defect.DELAYS_TAKEOVERS && key.contains("/epoch/")) {
-            IntStream.range(0, 150)
-                    .forEach(_ -> delegate.list(ChunkKey.formatContainerPrefix(SimulatedCluster.CONTAINER_ID), null));
+            IntStream.range(0, 150).forEach(_ -> delegate.list(ChunkKey.formatContainerPrefix(0), null));
         }
         CreateResult result = delegate.create(key, content);
         return defect == Defect.HIDES_SEALS && logSlot ? CreateResult.CREATED : result;

@@ -2,6 +2,7 @@ package io.epochstore.core.simulation;
 
 import io.epochstore.core.fsck.FsckReport;
 import io.epochstore.core.simulation.History.DataRemained;
+import io.epochstore.core.simulation.History.PermanentObjectDeleted;
 import io.epochstore.core.simulation.History.StoreChecked;
 import java.util.List;
 
@@ -9,6 +10,8 @@ import java.util.List;
 final class ExactlyGarbageIsDeleted implements Invariant {
     @Override
     public void checkHistory(History history) {
+        List<PermanentObjectDeleted> deletions = history.getEvents(PermanentObjectDeleted.class);
+        require(deletions.isEmpty(), "permanent objects were deleted: %s", deletions);
         for (StoreChecked check : history.getEvents(StoreChecked.class)) {
             FsckReport report = check.report();
             long damageCount =

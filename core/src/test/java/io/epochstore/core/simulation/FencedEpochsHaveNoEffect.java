@@ -3,6 +3,8 @@ package io.epochstore.core.simulation;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Acknowledged;
+import io.epochstore.core.simulation.History.Answered;
+import io.epochstore.core.simulation.History.ClaimedWithoutFence;
 import io.epochstore.core.simulation.History.Created;
 import io.epochstore.core.simulation.History.Observed;
 import io.epochstore.core.simulation.History.Response;
@@ -18,7 +20,7 @@ final class FencedEpochsHaveNoEffect implements Invariant {
             List<Observed> observations = segment.getEvents(Observed.class);
             for (Response response : segment.getEvents(Response.class)) {
                 Span span = response.span();
-                require(span.servingEpoch() >= span.latestEpoch(), "a fenced epoch returned %s", response);
+
                 require(
                         response instanceof Absent
                                 || absences.isEmpty()
@@ -36,6 +38,11 @@ final class FencedEpochsHaveNoEffect implements Invariant {
                 }
             }
         }
+        for (Answered answer : history.getEvents(Answered.class)) {
+            require(answer.span().servingEpoch() >= answer.span().latestEpoch(), "a fenced epoch returned %s", answer);
+        }
+        List<ClaimedWithoutFence> claims = history.getEvents(ClaimedWithoutFence.class);
+        require(claims.isEmpty(), "a superseded epoch could still commit: %s", claims);
     }
 
     private static boolean canFollow(SegmentInfo earlier, Response response) {

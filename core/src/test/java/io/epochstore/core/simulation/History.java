@@ -1,5 +1,7 @@
 package io.epochstore.core.simulation;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
@@ -68,8 +70,35 @@ final class History {
         }
     }
 
-    /** A creation that may be a retry. It shows that the segment exists, but returns the original, empty state. */
-    record Created(long segmentId, Span span) implements Response {}
+    /** A creation, or its retry if {@code token} is not 0. Both return the original state, and not the current one. */
+    record Created(SegmentInfo info, long token, Span span) implements Response {
+        @Override
+        public long segmentId() {
+            return info.segmentId();
+        }
+    }
+
+    /** Any result or rejection that a container derived from its state. */
+    record Answered(String requestName, Span span) implements Event {}
+
+    /** An append whose outcome its writer cannot learn, because the writer's row may have expired. */
+    record Abandoned(long segmentId, int length) implements SegmentEvent {}
+
+    /**
+     * A response that shows that a writer's row is gone; {@code laterStartOffset} was read after it.
+     *
+     * @param cutoffMillis the time of the response, less the idle timeout
+     */
+    record WriterExpired(WriterKey writer, long openMillis, long cutoffMillis, long laterStartOffset)
+            implements Event {}
+
+    /** An interval in which the store's clock was behind. Epochs after {@code unaffectedEpoch} may have followed it. */
+    record StoreClockBehind(int containerId, long unaffectedEpoch, long startMillis, long endMillis) implements Event {}
+
+    /** An epoch record was created while slot {@code key} of the previous epoch did not hold what the record implies. */
+    record ClaimedWithoutFence(String key) implements Event {}
+
+    record PermanentObjectDeleted(String key) implements Event {}
 
     /** A successful deletion, or a response that the segment does not exist. */
     record Absent(long segmentId, Span span) implements Response {}
@@ -110,7 +139,17 @@ final class History {
     record NodeStopped(String name, long liveBufferCount, long chargedBytes) implements Event {}
 
     private final List<Event> events = new ArrayList<>();
+    private final Multiset<RarePath> rarePaths = EnumMultiset.create(RarePath.class);
     private long tick;
+
+    void countIf(boolean reached, RarePath path) {
+        rarePaths.add(path, reached ? 1 : 0);
+    }
+
+    /** Returns the mutable counts. */
+    Multiset<RarePath> getRarePaths() {
+        return rarePaths;
+    }
 
     long advanceTick() {
         return ++tick;

@@ -13,6 +13,8 @@ interface Invariant {
                 new ExactlyGarbageIsDeleted(),
                 new TakeoverIsBounded(),
                 new ContainerRecoversFromFaults(),
+                new SegmentsAreCreatedOnce(),
+                new OnlyIdleWritersExpire(),
                 new MemoryIsReleased());
     }
 

@@ -30,7 +30,8 @@ class InvariantSensitivityTest {
     @MethodSource("listCases")
     void invariantDetectsDefect(Defect defect, Invariant invariant) {
         assertThatThrownBy(() -> LongStream.rangeClosed(1, MAX_SEED_COUNT)
-                        .mapToObj(seed -> ContainerSimulation.runSeed(seed, store -> new DefectiveStore(store, defect)))
+                        .mapToObj(seed -> ContainerSimulation.runSeed(
+                                seed, RandomFaults.SCHEDULE, store -> new DefectiveStore(store, defect)))
                         .forEach(result -> invariant.checkHistory(result.history())))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageStartingWith(invariant.getClass().getSimpleName());

@@ -73,7 +73,7 @@ record RandomChoices(RandomGenerator random) {
                         drawDuration(300, 3000),
                         drawMagnitude(2, 50),
                         Duration.ofSeconds(30),
-                        GcSettings.DEFAULT.writerIdleTimeout(),
+                        drawOneIn(2) ? GcSettings.DEFAULT.writerIdleTimeout() : drawDuration(500, 10_000),
                         List.of(drawDuration(200, 2000), Duration.ofSeconds(10), Duration.ofMinutes(1)),
                         drawDuration(500, 4000)),
                 drawMagnitude(24, 400));

@@ -1,6 +1,7 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.simulation.History.Abandoned;
 import io.epochstore.core.simulation.History.Acknowledged;
 import io.epochstore.core.simulation.History.DeleteRequested;
 import io.epochstore.core.simulation.History.Observed;
@@ -23,16 +24,17 @@ final class ReadsAreContiguous implements Invariant {
                     "a reader skipped or repeated bytes: %s",
                     position);
         }
+        var commitTimes = new CommitTimes(history);
         for (History segment : history.splitBySegment()) {
             NavigableMap<Long, Acknowledged> appends = segment.indexAppendsByOffset();
             for (Acknowledged append : segment.getEvents(Acknowledged.class)) {
                 Acknowledged first = appends.get(append.offset());
                 require(first.payload().equals(append.payload()), "%s has the offset of %s", append, first);
             }
-            // Writers retry until they know the outcome, so only a deletion leaves applied appends unacknowledged.
+            // Writers retry until they know the outcome, unless the segment is deleted or the run stalls.
             boolean complete = segment.getEvents(DeleteRequested.class).isEmpty()
                     && history.getEvents(Stalled.class).isEmpty();
-            long endOffset = checkOrder(appends.values(), complete);
+            long endOffset = checkOrder(segment, appends.values(), complete);
             for (Observed observed : segment.getEvents(Observed.class)) {
                 long length = observed.info().length();
                 Map.Entry<Long, Acknowledged> last = appends.lowerEntry(length);
@@ -41,19 +43,35 @@ final class ReadsAreContiguous implements Invariant {
                         "%s shows only part of %s",
                         observed,
                         last);
-                require(!complete || length <= endOffset, "%s has stray bytes after offset %s", observed, endOffset);
+                require(
+                        !complete || length <= endOffset || isAbandonedRange(segment, endOffset, length),
+                        "%s has stray bytes after offset %s",
+                        observed,
+                        endOffset);
             }
-            segment.getEvents(OffsetFound.class).forEach(lookup -> checkLookup(lookup, appends));
+            segment.getEvents(OffsetFound.class).forEach(lookup -> checkLookup(lookup, appends, commitTimes));
         }
     }
 
+    /** Returns whether the range can consist of appends whose writers expired, which requires their truncation. */
+    private static boolean isAbandonedRange(History segment, long startOffset, long endOffset) {
+        return endOffset - startOffset
+                        <= segment.getEvents(Abandoned.class).stream()
+                                .mapToLong(Abandoned::length)
+                                .sum()
+                && segment.getEvents(Observed.class).stream()
+                        .anyMatch(observed -> observed.info().startOffset() >= endOffset);
+    }
+
     /** Returns the end of the last append. */
-    private long checkOrder(Collection<Acknowledged> appends, boolean complete) {
+    private long checkOrder(History segment, Collection<Acknowledged> appends, boolean complete) {
         Map<WriterKey, Long> lastSequences = new HashMap<>();
         long endOffset = 0;
         for (Acknowledged append : appends) {
             require(
-                    complete ? append.offset() == endOffset : append.offset() >= endOffset,
+                    append.offset() == endOffset
+                            || (append.offset() > endOffset
+                                    && (!complete || isAbandonedRange(segment, endOffset, append.offset()))),
                     "%s does not start at offset %s",
                     append,
                     endOffset);
@@ -65,10 +83,10 @@ final class ReadsAreContiguous implements Invariant {
         return endOffset;
     }
 
-    private void checkLookup(OffsetFound lookup, NavigableMap<Long, Acknowledged> appends) {
+    private void checkLookup(OffsetFound lookup, NavigableMap<Long, Acknowledged> appends, CommitTimes commitTimes) {
         if (lookup.offset() > lookup.laterStartOffset()) {
             for (Acknowledged append : appends.headMap(lookup.offset()).values()) {
-                require(append.payload().createMillis() < lookup.timeMillis(), "%s skips %s", lookup, append);
+                require(commitTimes.getMinCommitMillis(append) < lookup.timeMillis(), "%s skips %s", lookup, append);
             }
         }
     }

@@ -5,16 +5,24 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.simulation.History.Absent;
+import io.epochstore.core.simulation.History.Answered;
 import io.epochstore.core.simulation.History.Observed;
 import io.epochstore.core.simulation.History.Span;
 import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.Simulation;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** One client request, as it runs in a task of the serving node. It records responses even after its client has timed out. */
 final class RequestContext {
+    /** These say nothing about the container's state, so a fenced owner may return them. */
+    private static final Set<ErrorCode> RETRYABLE_CODES =
+            EnumSet.of(ErrorCode.NOT_OWNER, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED);
+
+    private final String name;
     private final Simulation simulation;
     private final SimulatedCluster cluster;
     private final History history;
@@ -22,10 +30,11 @@ final class RequestContext {
     private long startTick;
     private long latestEpoch;
 
-    RequestContext(Simulation simulation, SimulatedCluster cluster, History history, Instance instance) {
-        this.simulation = simulation;
-        this.cluster = cluster;
-        this.history = history;
+    RequestContext(RunContext run, String name, Instance instance) {
+        this.name = name;
+        this.simulation = run.simulation();
+        this.cluster = run.cluster();
+        this.history = run.history();
         this.instance = instance;
     }
 
@@ -40,8 +49,19 @@ final class RequestContext {
     /** Calls the container and blocks for its response. */
     <T> T callContainer(Function<Container, CompletableFuture<T>> operation) {
         startTick = history.advanceTick();
-        latestEpoch = cluster.getLatestEpoch();
-        return getScheduler().await(operation.apply(getContainer()));
+        latestEpoch = cluster.getLatestEpoch(instance.containerId());
+        try {
+            T result = getScheduler().await(operation.apply(getContainer()));
+            history.addEvent(new Answered(name, finishSpan()));
+            return result;
+        } catch (ContainerException failure) {
+            history.countIf(failure.getCode() == ErrorCode.OUTCOME_UNKNOWN, RarePath.OUTCOME_UNKNOWN);
+            history.countIf(failure.getCode() == ErrorCode.OVERLOADED, RarePath.OVERLOADED);
+            if (!RETRYABLE_CODES.contains(failure.getCode())) {
+                history.addEvent(new Answered(name, finishSpan()));
+            }
+            throw failure;
+        }
     }
 
     /** Like {@link #callContainer}, and records a response that {@code segmentId} does not exist. */

@@ -2,12 +2,14 @@ package io.epochstore.core.simulation;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
+import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.EpochKey;
+import io.epochstore.core.layout.Format;
 import io.epochstore.core.simulation.History.Failed;
 import io.epochstore.core.simulation.History.TakeoverCompleted;
 import io.epochstore.objectstore.ObjectStore;
@@ -17,45 +19,59 @@ import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.TrackingAllocator;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Nodes that contend for one container. Nothing coordinates them, so any number of instances may believe that they own it. */
+/** Nodes that contend for containers. Nothing coordinates them, so any number of instances may act as one container's owner. */
 final class SimulatedCluster {
-    static final int CONTAINER_ID = 0;
-    static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 1, List.of("bucket"));
+    static final UUID CLUSTER_ID = new UUID(1, 2);
 
     private static final int NODE_COUNT = 3;
 
     /** One process, from its start until it is killed. */
     record Node(SimulatedProcess process, TrackingAllocator allocator, ContainerFactory runtime) {}
 
-    /** One tenure of the container on a node. */
-    record Instance(Node node, Container container) {
+    /** One tenure of a container on a node. */
+    record Instance(int containerId, Node node, Container container) {
+        boolean isRunning() {
+            return isAlive() && !node.process().isPaused();
+        }
+
         boolean isAlive() {
             return !node.process().isKilled() && !container.getTermination().isDone();
         }
     }
 
+    private record PendingRequest(long tick, String name, SimulatedProcess process) {}
+
     private final Simulation simulation;
+    private final ClusterRecord clusterRecord;
     private final SimulatedObjectStore store;
     private final UnaryOperator<ObjectStore> storeDecorator;
     private final ContainerConfig config;
     private final History history;
     private final List<Node> nodes = new ArrayList<>();
     private final List<Instance> instances = new ArrayList<>();
+    private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
+    private final long[] latestEpochs;
     private int processCount;
-    private long latestEpoch;
 
     SimulatedCluster(
             Simulation simulation,
             SimulatedObjectStore store,
             UnaryOperator<ObjectStore> storeDecorator,
+            int containerCount,
             ContainerConfig config,
             History history) {
+        clusterRecord = new ClusterRecord(CLUSTER_ID, containerCount, List.of("bucket"));
+        latestEpochs = new long[containerCount];
         this.simulation = simulation;
         this.store = store;
         this.storeDecorator = storeDecorator;
@@ -64,13 +80,36 @@ final class SimulatedCluster {
         IntStream.range(0, NODE_COUNT).forEach(_ -> startNode());
     }
 
+    static int getContainerId(long segmentId) {
+        return (int) (segmentId % Format.MAX_CONTAINERS);
+    }
+
+    ClusterRecord getClusterRecord() {
+        return clusterRecord;
+    }
+
+    ContainerConfig getConfig() {
+        return config;
+    }
+
+    List<Integer> getContainerIds() {
+        return IntStream.range(0, clusterRecord.containerCount()).boxed().toList();
+    }
+
+    /** Returns the node called {@code name}, unless it was killed. */
+    Optional<Node> findNode(String name) {
+        return nodes.stream()
+                .filter(node -> node.process().getName().equals(name))
+                .findFirst();
+    }
+
     List<Node> getNodes() {
         return List.copyOf(nodes);
     }
 
     /** Returns the most recently created instance, which may have terminated. */
-    Instance getAssignedInstance() {
-        return instances.getLast();
+    Instance getAssignedInstance(int containerId) {
+        return streamNewestFirst(containerId).findFirst().orElseThrow();
     }
 
     List<Instance> getLiveInstances() {
@@ -78,11 +117,41 @@ final class SimulatedCluster {
     }
 
     /** Returns the highest epoch whose record is in the store. */
-    long getLatestEpoch() {
-        while (store.getBackingStore().getObjects().containsKey(new EpochKey(CONTAINER_ID, latestEpoch + 1).format())) {
-            latestEpoch++;
+    long getLatestEpoch(int containerId) {
+        while (store.getBackingStore()
+                .getObjects()
+                .containsKey(new EpochKey(containerId, latestEpochs[containerId] + 1).format())) {
+            latestEpochs[containerId]++;
         }
-        return latestEpoch;
+        return latestEpochs[containerId];
+    }
+
+    /** Returns the highest epoch that an instance has begun to serve. */
+    long getHighestStartedEpoch(int containerId) {
+        return streamNewestFirst(containerId)
+                .mapToLong(instance -> instance.container().getStatus().epoch())
+                .reduce(0, Math::max);
+    }
+
+    private Stream<Instance> streamNewestFirst(int containerId) {
+        return instances.reversed().stream().filter(instance -> instance.containerId() == containerId);
+    }
+
+    /** Lists a request in {@link #getUnansweredRequests} until {@code response} completes, and returns {@code response}. */
+    <T> CompletableFuture<T> trackRequest(String name, Instance instance, CompletableFuture<T> response) {
+        var request =
+                new PendingRequest(history.advanceTick(), name, instance.node().process());
+        pendingRequests.add(request);
+        Futures.addListener(response, () -> pendingRequests.remove(request));
+        return response;
+    }
+
+    /** Describes the pending requests of all nodes that were not killed. */
+    List<String> getUnansweredRequests() {
+        return pendingRequests.stream()
+                .filter(request -> !request.process().isKilled())
+                .map(request -> request.name() + " on " + request.process().getName())
+                .toList();
     }
 
     /** Kills {@code node} and starts an empty one in its place. */
@@ -93,12 +162,20 @@ final class SimulatedCluster {
     }
 
     /** Creates an instance on {@code node}, to which clients are routed from now on. */
-    Instance assignInstance(Node node) {
-        var instance = new Instance(node, node.runtime().createContainer(CONTAINER_ID));
+    Instance assignInstance(int containerId, Node node) {
+        var instance = new Instance(containerId, node, node.runtime().createContainer(containerId));
         instances.add(instance);
         CompletableFuture<Termination> terminated = instance.container().getTermination();
         Futures.addListener(terminated, () -> {
             Termination termination = Futures.getCompleted(terminated);
+            history.countIf(
+                    termination.reason() == Termination.Reason.HANDED_OFF
+                            && instance.container().getStatus().epoch() > 0,
+                    RarePath.PLANNED_HANDOFF);
+            history.countIf(
+                    termination.reason() == Termination.Reason.FENCED
+                            && instance.container().getStatus().epoch() == 0,
+                    RarePath.CONTENDER_LOST);
             if (termination.reason() == Termination.Reason.FAILED) {
                 history.addEvent(new Failed(
                         "instance on " + node.process().getName() + " at " + simulation.getElapsedTime(),
@@ -111,9 +188,26 @@ final class SimulatedCluster {
     void openInstance(Instance instance, TakeoverHint hint, boolean faultFree) {
         // A failure terminates the instance, and is recorded there.
         Futures.addCallback(
-                instance.container().open(hint),
-                status -> history.addEvent(new TakeoverCompleted(status.takeover(), faultFree)),
+                trackRequest("open", instance, instance.container().open(hint)),
+                status -> recordTakeover(instance, status, faultFree),
                 _ -> {});
+    }
+
+    private void recordTakeover(Instance instance, ContainerStatus status, boolean faultFree) {
+        history.addEvent(new TakeoverCompleted(status.takeover(), faultFree));
+        history.countIf(status.epoch() > Format.FIRST_EPOCH, RarePath.TAKEOVER);
+        history.countIf(
+                getLiveInstances().stream()
+                        .anyMatch(other ->
+                                other.node().equals(instance.node()) && other.containerId() != instance.containerId()),
+                RarePath.CONTAINERS_SHARED_A_NODE);
+        Container container = instance.container();
+        Futures.addListener(
+                container.getTermination(),
+                () -> history.getRarePaths()
+                        .add(
+                                RarePath.EPOCH_RENEWAL,
+                                Math.toIntExact(container.getStatus().epoch() - status.epoch())));
     }
 
     Node startNode() {
@@ -124,7 +218,7 @@ final class SimulatedCluster {
                 process,
                 allocator,
                 new ContainerRuntime(
-                        process.getEnvironment(), objects, allocator, CLUSTER, process.getName(), config)));
+                        process.getEnvironment(), objects, allocator, clusterRecord, process.getName(), config)));
         return nodes.getLast();
     }
 }

@@ -27,6 +27,7 @@ final class Workload {
     private static final int WRITER_COUNT = 5;
     private static final int OTHER_CLIENT_COUNT = 3;
 
+    private final RunContext run;
     private final Simulation simulation;
     private final Scheduler scheduler;
     private final RequestRouter router;
@@ -37,12 +38,13 @@ final class Workload {
     private final List<CompletableFuture<Void>> clients = new ArrayList<>();
     private boolean stopped;
 
-    Workload(Simulation simulation, Scheduler scheduler, RequestRouter router, History history, RandomChoices choices) {
-        this.simulation = simulation;
-        this.scheduler = scheduler;
+    Workload(RunContext run, RequestRouter router) {
+        this.run = run;
         this.router = router;
-        this.history = history;
-        this.choices = choices;
+        simulation = run.simulation();
+        scheduler = run.scheduler();
+        history = run.history();
+        choices = run.choices();
         reads = new ReadRequests(history, choices);
     }
 
@@ -62,7 +64,7 @@ final class Workload {
         while (!stopped) {
             long endMillis = simulation.getTimeMillis() + choices.drawMagnitude(1000, 30_000);
             drawSegmentId()
-                    .ifPresent(segmentId -> new WriterClient(simulation, scheduler, router, history, choices, segmentId)
+                    .ifPresent(segmentId -> new WriterClient(run, router, segmentId)
                             .runAppends(() -> !stopped && simulation.getTimeMillis() < endMillis));
             scheduler.sleep(choices.drawDuration(50, 500));
         }
@@ -85,36 +87,46 @@ final class Workload {
     }
 
     private void sendContainerRequest(String name) {
+        int containerId =
+                SEGMENT_NAMES.indexOf(name) % run.cluster().getContainerIds().size();
         switch (choices.random().nextInt(20)) {
-            case 0 -> sendRequest("checkpoint", context -> context.callContainer(Container::checkpointNow));
-            case 1 -> sendRequest("compact", context -> context.callContainer(Container::compactNow));
-            case 2 -> sendRequest("collect", context -> context.callContainer(Container::collectNow));
+            case 0 ->
+                sendRequest(containerId, "checkpoint", context -> context.callContainer(Container::checkpointNow));
+            case 1 -> sendRequest(containerId, "compact", context -> context.callContainer(Container::compactNow));
+            case 2 -> sendRequest(containerId, "collect", context -> context.callContainer(Container::collectNow));
             case 3 ->
                 sendRequest(
-                        "audit", context -> context.callContainer(container -> container.auditNow(Format.FIRST_EPOCH)));
+                        containerId,
+                        "audit",
+                        context -> context.callContainer(container -> container.auditNow(Format.FIRST_EPOCH)));
             case 4, 5 ->
                 sendRequest(
+                        containerId,
                         "list",
                         context -> context.callContainer(container -> container.listSegments(name, "", 2))
                                 .forEach(info -> registerSegment(context, info)));
             case 6, 7, 8 ->
                 sendRequest(
+                        containerId,
                         "resolve",
                         context -> registerSegment(
                                 context, context.callContainer(container -> container.getSegmentInfo(name))));
             default ->
                 sendRequest(
-                        "create", context -> createSegment(context, name, choices.drawElement(List.of(0L, 1L, 2L))));
+                        containerId,
+                        "create",
+                        context -> createSegment(context, name, choices.drawElement(List.of(0L, 1L, 2L))));
         }
     }
 
     private void createSegment(RequestContext context, String name, long creationToken) {
         SegmentInfo info = context.callContainer(
                 container -> container.createSegment(name, RetentionPolicy.KEEP_ALL, creationToken));
+        history.addEvent(new Created(info, creationToken, context.finishSpan()));
         if (creationToken == 0) {
             registerSegment(context, info);
         } else {
-            history.addEvent(new Created(info.segmentId(), context.finishSpan()));
+
             segmentIdsByName.put(name, info.segmentId());
         }
     }
@@ -124,25 +136,27 @@ final class Workload {
     }
 
     private void sendSegmentRequest(long segmentId) {
+        int containerId = SimulatedCluster.getContainerId(segmentId);
         int percentile = choices.random().nextInt(100);
         if (percentile < 50) {
-            sendRequest("read", context -> reads.readRandomRange(context, segmentId));
+            sendRequest(containerId, "read", context -> reads.readRandomRange(context, segmentId));
         } else if (percentile < 70) {
-            sendRequest("tail", context -> reads.followTail(context, segmentId));
+            sendRequest(containerId, "tail", context -> reads.followTail(context, segmentId));
         } else if (percentile < 85) {
             long timeMillis = simulation.getTimeMillis() - choices.drawMagnitude(100, 60_000);
-            sendRequest("find-offset", context -> reads.findOffset(context, segmentId, timeMillis));
+            sendRequest(containerId, "find-offset", context -> reads.findOffset(context, segmentId, timeMillis));
         } else if (percentile < 92) {
-            sendRequest("truncate", context -> truncateSegment(context, segmentId));
+            sendRequest(containerId, "truncate", context -> truncateSegment(context, segmentId));
         } else if (percentile < 96) {
-            sendRequest("set-retention", context -> setRetention(context, segmentId));
+            sendRequest(containerId, "set-retention", context -> setRetention(context, segmentId));
         } else if (percentile < 97) {
             sendRequest(
+                    containerId,
                     "seal",
                     context -> context.recordInfo(
                             context.callSegment(segmentId, container -> container.sealSegment(segmentId))));
         } else {
-            sendRequest("delete", context -> {
+            sendRequest(containerId, "delete", context -> {
                 history.addEvent(new DeleteRequested(segmentId, history.advanceTick()));
                 context.recordInfo(context.callSegment(segmentId, container -> container.deleteSegment(segmentId)));
                 history.addEvent(new Absent(segmentId, context.finishSpan()));
@@ -165,7 +179,7 @@ final class Workload {
     }
 
     /** Waits only briefly, so that long requests overlap with later ones. */
-    private void sendRequest(String name, Consumer<RequestContext> handler) {
-        scheduler.awaitCompletion(router.sendAction(name, handler), Duration.ofMillis(500));
+    private void sendRequest(int containerId, String name, Consumer<RequestContext> handler) {
+        scheduler.awaitCompletion(router.sendAction(containerId, name, handler), Duration.ofMillis(500));
     }
 }

@@ -8,9 +8,11 @@ import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.layout.Checksums;
+import io.epochstore.core.simulation.History.Abandoned;
 import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Acknowledged;
 import io.epochstore.core.simulation.History.Payload;
+import io.epochstore.core.simulation.History.WriterExpired;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.Simulation;
 import io.netty.buffer.Unpooled;
@@ -23,7 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** One writer of one segment. It pipelines and reorders batches, reopens at random, and retries until it knows each outcome. */
+/** One writer of one segment. It pipelines and reorders batches, idles and reopens at random, and retries until it knows each outcome or has expired. */
 final class WriterClient {
     private static final int MAX_PENDING_APPENDS = 6;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -34,24 +36,24 @@ final class WriterClient {
     private final History history;
     private final RandomChoices choices;
     private final WriterKey key;
+    private final int containerId;
+    private final long openMillis;
+    private final Duration idleTimeout;
     private final List<Payload> pending = new ArrayList<>();
     private OptionalLong generation = OptionalLong.empty();
     private long acknowledgedSequence;
     private long lastEndOffset;
-    private boolean segmentWritable = true;
+    private boolean writable = true;
 
-    WriterClient(
-            Simulation simulation,
-            Scheduler scheduler,
-            RequestRouter router,
-            History history,
-            RandomChoices choices,
-            long segmentId) {
-        this.simulation = simulation;
-        this.scheduler = scheduler;
+    WriterClient(RunContext run, RequestRouter router, long segmentId) {
         this.router = router;
-        this.history = history;
-        this.choices = choices;
+        simulation = run.simulation();
+        scheduler = run.scheduler();
+        history = run.history();
+        choices = run.choices();
+        containerId = SimulatedCluster.getContainerId(segmentId);
+        openMillis = simulation.getTimeMillis();
+        idleTimeout = run.cluster().getConfig().gc().writerIdleTimeout();
         key = new WriterKey(
                 segmentId,
                 new UUID(choices.random().nextLong(), choices.random().nextLong()));
@@ -59,7 +61,7 @@ final class WriterClient {
 
     /** Appends while {@code shouldContinue} holds, then resolves the pending appends. */
     void runAppends(BooleanSupplier shouldContinue) {
-        while (segmentWritable && (shouldContinue.getAsBoolean() || !pending.isEmpty())) {
+        while (writable && (shouldContinue.getAsBoolean() || !pending.isEmpty())) {
             if (generation.isEmpty() || choices.drawOneIn(20)) {
                 openWriter();
             } else {
@@ -68,19 +70,29 @@ final class WriterClient {
                 }
                 sendPendingAppends();
             }
-            scheduler.sleep(choices.drawDuration(1, 500));
+            scheduler.sleep(choices.drawOneIn(100) ? choices.drawDuration(3000, 20_000) : choices.drawDuration(1, 500));
         }
     }
 
     private void openWriter() {
         generation = OptionalLong.empty();
-        var response = router.sendRequest(
-                "open-writer",
-                context -> context.callContainer(container -> container.openWriters(List.of(key)))
-                        .getFirst());
+        long minSequence = acknowledgedSequence;
+        var response = router.sendRequest(containerId, "open-writer", context -> {
+            Outcome<OpenedWriter> outcome = context.callContainer(container -> container.openWriters(List.of(key)))
+                    .getFirst();
+            if (outcome instanceof Outcome.Success<OpenedWriter>(OpenedWriter opened)
+                    && opened.lastSequence() < minSequence) {
+                recordExpiry(context);
+            }
+            return outcome;
+        });
         RequestRouter.awaitResponse(scheduler, response, TIMEOUT).ifPresent(outcome -> {
             switch (outcome) {
                 case Outcome.Success<OpenedWriter>(OpenedWriter opened) -> {
+                    if (opened.lastSequence() == 0 && acknowledgedSequence + pending.size() > 0) {
+                        // Either no append was applied, or the row has expired.
+                        abandonWriter();
+                    }
                     generation = OptionalLong.of(opened.generation());
                     // Later sequences get new content, so an append of a fenced generation would be detected.
                     pending.removeIf(payload -> payload.sequence() > opened.lastSequence());
@@ -88,6 +100,21 @@ final class WriterClient {
                 case Outcome.Failure<OpenedWriter> failure -> handleRejection(failure);
             }
         });
+    }
+
+    private void abandonWriter() {
+        writable = false;
+        pending.forEach(payload -> history.addEvent(new Abandoned(key.segmentId(), payload.length())));
+    }
+
+    private void recordExpiry(RequestContext context) {
+        history.getRarePaths().add(RarePath.WRITER_EXPIRED);
+        long cutoffMillis = simulation.getTimeMillis() - idleTimeout.toMillis();
+        history.addEvent(new WriterExpired(
+                key,
+                openMillis,
+                cutoffMillis,
+                context.readSegmentInfo(key.segmentId()).startOffset()));
     }
 
     private void generatePayloads() {
@@ -125,8 +152,12 @@ final class WriterClient {
 
     private void handleRejection(Outcome.Failure<?> failure) {
         switch (failure.code()) {
-            case SEGMENT_NOT_FOUND, SEGMENT_SEALED -> segmentWritable = false;
-            case WRITER_FENCED -> generation = OptionalLong.empty();
+            case SEGMENT_NOT_FOUND, SEGMENT_SEALED -> writable = false;
+            case WRITER_NOT_FOUND -> abandonWriter();
+            case WRITER_FENCED -> {
+                history.getRarePaths().add(RarePath.WRITER_FENCED);
+                generation = OptionalLong.empty();
+            }
             default -> router.recordIfUnexpected("writer", new ContainerException(failure.code(), failure.message()));
         }
     }
@@ -136,7 +167,7 @@ final class WriterClient {
         // Overwriting the payloads exposes any use after their release.
         Runnable releasePayloads = () -> appends.forEach(append ->
                 append.payload().setZero(0, append.payload().capacity()).release());
-        return router.sendRequest("append", context -> {
+        return router.sendRequest(containerId, "append", context -> {
             List<Outcome<Long>> outcomes =
                     context.callContainer(container -> container.append(appends, releasePayloads));
             for (int index = 0; index < payloads.size(); index++) {
@@ -148,6 +179,10 @@ final class WriterClient {
                         history.addEvent(new Absent(key.segmentId(), context.finishSpan()));
                     case Outcome.Failure<Long> _ -> {}
                 }
+            }
+            if (outcomes.getFirst() instanceof Outcome.Failure<Long> failure
+                    && failure.code() == ErrorCode.WRITER_NOT_FOUND) {
+                recordExpiry(context);
             }
             return outcomes;
         });

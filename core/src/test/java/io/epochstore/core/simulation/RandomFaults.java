@@ -1,0 +1,181 @@
+package io.epochstore.core.simulation;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.layout.Envelope;
+import io.epochstore.core.layout.Format;
+import io.epochstore.core.layout.JournalKey;
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.layout.SystemChunkKey;
+import io.epochstore.core.simulation.SimulatedCluster.Instance;
+import io.epochstore.core.simulation.SimulatedCluster.Node;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.simulator.SimulatedProcess;
+import io.epochstore.simulator.Simulation;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import io.epochstore.simulator.TrackingAllocator;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Moves containers, and injects faults into nodes, clocks and store requests. Each seed has its own fault rates. */
+final class RandomFaults {
+    static final FaultSchedule SCHEDULE = run -> new RandomFaults(run).injectFaults();
+
+    private static final Duration DURATION = Duration.ofSeconds(45);
+    private static final int STEPS_PER_ABANDONED_SEAL = 100;
+
+    /** A fault of all matching requests until {@code endMillis}. */
+    private record Outage(Predicate<StoreRequest> scope, StoreFault fault, long endMillis) {}
+
+    private final RunContext run;
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+    private final RandomChoices choices;
+    private final int requestsPerStoreFault;
+    private final int requestsPerProcessFault;
+    private final int maxMoveIntervalMillis;
+    private final int stepsPerClockFault;
+    private final int stepsPerOutage;
+    private final List<Outage> outages = new ArrayList<>();
+
+    private RandomFaults(RunContext run) {
+        this.run = run;
+        simulation = run.simulation();
+        cluster = run.cluster();
+        choices = run.choices();
+        requestsPerStoreFault = choices.drawMagnitude(8, 300);
+        requestsPerProcessFault =
+                choices.drawMagnitude(40, 1000) * cluster.getContainerIds().size();
+        maxMoveIntervalMillis = choices.drawMagnitude(3000, 20_000);
+        stepsPerClockFault = choices.drawMagnitude(30, 500);
+        stepsPerOutage = choices.drawMagnitude(50, 1000);
+    }
+
+    private void injectFaults() {
+        var mover = new ContainerMover(run);
+        var clocks = new ClockFaults(run);
+        run.store().setFaultInjector(this::chooseFault);
+        long endMillis = simulation.getTimeMillis() + DURATION.toMillis();
+        long[] nextMoveMillis = new long[cluster.getContainerIds().size()];
+        while (simulation.getTimeMillis() < endMillis) {
+            for (int containerId : cluster.getContainerIds()) {
+                Instance assigned = cluster.getAssignedInstance(containerId);
+                if (simulation.getTimeMillis() >= nextMoveMillis[containerId]
+                        || (!assigned.isRunning() && choices.drawOneIn(3))) {
+                    mover.moveAtRandom(assigned);
+                    nextMoveMillis[containerId] =
+                            simulation.getTimeMillis() + choices.random().nextInt(maxMoveIntervalMillis);
+                }
+                if (choices.drawOneIn(STEPS_PER_ABANDONED_SEAL)) {
+                    createAbandonedSeal(assigned);
+                }
+            }
+            if (choices.drawOneIn(stepsPerClockFault)) {
+                clocks.stepRandomClock();
+            }
+            outages.removeIf(outage -> outage.endMillis() <= simulation.getTimeMillis());
+            if (choices.drawOneIn(stepsPerOutage)) {
+                outages.add(drawOutage());
+            }
+            run.scheduler().sleep(choices.drawDuration(10, 500));
+        }
+        run.store().setFaultInjector(_ -> new StoreFault.None());
+        clocks.correctClocks();
+    }
+
+    /** Leaves what a contender leaves if it dies while it seals ahead: a seal above slots that the owner can still write. */
+    private void createAbandonedSeal(Instance owner) {
+        TakeoverHint position = owner.container().getStatus().hint();
+        if (position.epoch() < Format.FIRST_EPOCH) {
+            return;
+        }
+        int distance = choices.random().nextInt(1, Format.SNAPSHOT_INTERVAL);
+        SystemChunkKey slot = choices.drawOneIn(3)
+                ? new LogKey(owner.containerId(), position.epoch(), position.logOffset() + distance)
+                : new JournalKey(owner.containerId(), position.epoch(), position.journalOffset() + distance);
+        SimulatedProcess contender = simulation.startProcess("contender");
+        ObjectStore objects = run.store().connect(contender, new TrackingAllocator());
+        // The result is ignored: a request that an injected fault fails is one that the contender never sent.
+        var _ = contender
+                .getEnvironment()
+                .scheduler()
+                .fork(
+                        "seal",
+                        () -> objects.create(
+                                slot.format(),
+                                Unpooled.wrappedBuffer(Envelope.encodeSeal(SimulatedCluster.CLUSTER_ID, slot))));
+    }
+
+    private Outage drawOutage() {
+        String nodeName = choices.drawElement(cluster.getNodes()).process().getName();
+        String keyPart =
+                choices.drawElement(List.of("/epoch/", "/journal/", "/log/", "/pack/", "/table/", "/segment/"));
+        StoreRequest.Operation operation =
+                choices.drawElement(List.of(StoreRequest.Operation.CREATE, StoreRequest.Operation.READ));
+        Predicate<StoreRequest> deletes = request -> request.operation() == StoreRequest.Operation.DELETE;
+        var failure = new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT);
+        var delay = new StoreFault.Delay(choices.drawDuration(100, 2000));
+        long shortEndMillis = simulation.getTimeMillis() + choices.drawMagnitude(500, 10_000);
+        long longEndMillis = simulation.getTimeMillis() + choices.drawMagnitude(5000, 40_000);
+        return choices.drawElement(List.of(
+                new Outage(_ -> true, failure, shortEndMillis),
+                new Outage(request -> request.clientName().equals(nodeName), failure, shortEndMillis),
+                new Outage(request -> request.clientName().equals(nodeName), delay, longEndMillis),
+                new Outage(
+                        request -> request.operation() == operation
+                                && request.key().contains(keyPart),
+                        delay,
+                        longEndMillis),
+                new Outage(deletes, failure, longEndMillis),
+                new Outage(deletes, new StoreFault.PartialDelete(), longEndMillis)));
+    }
+
+    private StoreFault chooseFault(StoreRequest request) {
+        // Most requests are reads, but most hazards are in writes.
+        int rarity = request.operation() == StoreRequest.Operation.READ ? 5 : 1;
+        if (choices.drawOneIn(rarity * requestsPerProcessFault)) {
+            cluster.findNode(request.clientName()).ifPresent(this::pauseOrKill);
+            return choices.drawOneIn(2) ? new StoreFault.None() : new StoreFault.Delay(drawFaultDuration());
+        }
+        if (!choices.drawOneIn(rarity * requestsPerStoreFault)) {
+            return outages.stream()
+                    .filter(outage -> outage.scope().test(request))
+                    .map(Outage::fault)
+                    .findFirst()
+                    .orElseGet(StoreFault.None::new);
+        }
+        return choices.drawElement(List.of(
+                new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT),
+                new StoreFault.Fail(ObjectStoreException.Kind.THROTTLED),
+                new StoreFault.LoseResponse(),
+                new StoreFault.Delay(choices.drawDuration(10, 3000)),
+                new StoreFault.HoldResponse(startTimer(choices.drawDuration(10, 3000))),
+                new StoreFault.ExecuteLate(drawFaultDuration()),
+                new StoreFault.Duplicate(drawFaultDuration()),
+                new StoreFault.PartialDelete()));
+    }
+
+    private void pauseOrKill(Node node) {
+        if (choices.drawOneIn(4)) {
+            cluster.restartNode(node);
+        } else {
+            node.process().pause();
+            simulation.schedule(drawFaultDuration(), node.process()::resume);
+        }
+    }
+
+    private CompletableFuture<Void> startTimer(Duration delay) {
+        var elapsed = new CompletableFuture<Void>();
+        simulation.schedule(delay, () -> elapsed.complete(null));
+        return elapsed;
+    }
+
+    private Duration drawFaultDuration() {
+        return choices.drawDuration(100, FaultSchedule.MAX_FAULT_MILLIS);
+    }
+}
