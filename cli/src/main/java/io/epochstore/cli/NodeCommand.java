@@ -77,7 +77,7 @@ final class NodeCommand implements Callable<Integer> {
         Environment environment = SystemEnvironment.create();
         ByteBufAllocator allocator = ByteBufAllocator.DEFAULT;
         try (S3Stores stores = S3Stores.open(StoreUri.parseList(store), environment, allocator, nodeId)) {
-            Node node = Node.start(config, verifyStore(stores, environment), stores.getStore(), allocator);
+            Node node = Node.start(config, verifyStore(stores, environment), stores.getBuckets(), allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
             while (!node.awaitAdmission(ADMISSION_WARNING_INTERVAL)) {

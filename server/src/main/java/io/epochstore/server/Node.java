@@ -16,8 +16,8 @@ import io.epochstore.server.cluster.CoordinationException;
 import io.epochstore.server.cluster.Coordinator;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
-import io.epochstore.server.host.MonitoredObjectStore;
 import io.epochstore.server.host.RoutingTable;
+import io.epochstore.server.host.StoreMonitor;
 import io.epochstore.server.rpc.AdminService;
 import io.epochstore.server.rpc.EventLoops;
 import io.epochstore.server.rpc.PeerClient;
@@ -48,7 +48,7 @@ public final class Node implements AutoCloseable {
     /** Guarded by this. */
     private boolean closed;
 
-    private Node(NodeConfig config, ClusterRecord cluster, ObjectStore store, ByteBufAllocator allocator) {
+    private Node(NodeConfig config, ClusterRecord cluster, List<ObjectStore> buckets, ByteBufAllocator allocator) {
         String clusterId = cluster.clusterId().toString();
         this.eventLoops = new EventLoops(config.eventLoopCount());
         this.server = new RpcServer(config.bindAddress(), clusterId, eventLoops, allocator);
@@ -56,9 +56,9 @@ public final class Node implements AutoCloseable {
         Scheduler scheduler = environment.scheduler();
         Member self = config.createMember(server.resolvePort(), environment.random());
 
-        var monitoredStore = new MonitoredObjectStore(store, ClusterRecord.KEY, scheduler);
+        var storeMonitor = new StoreMonitor(buckets, scheduler);
         var containers = new ContainerRuntime(
-                environment, monitoredStore, allocator, cluster, config.nodeId(), config.containerConfig());
+                environment, storeMonitor.getStore(), allocator, cluster, config.nodeId(), config.containerConfig());
         var coordinator = new Coordinator(config.zookeeper(), clusterId, cluster.containerCount(), self);
         var peerClient = new PeerClient(eventLoops, config.bindAddress().getAddress(), clusterId);
         var routingTable = new RoutingTable();
@@ -77,7 +77,7 @@ public final class Node implements AutoCloseable {
                 self,
                 coordinator,
                 peerClient,
-                new HeartbeatPublisher(self, monitoredStore, host, peerService, routingService));
+                new HeartbeatPublisher(self, storeMonitor, host, peerService, routingService));
         routingTable.addListener(routingService::publishUpdate);
         host.addStateListener(agent::requestHeartbeat);
         coordinator.addListener(view -> server.setServing(isAccepting(view)));
@@ -86,10 +86,11 @@ public final class Node implements AutoCloseable {
     /**
      * Starts a node, which joins its cluster in the background.
      *
-     * @param store makes a single attempt for each call; the caller closes it after the node
+     * @param buckets in the cluster's order; each makes a single attempt for a call, and outlives the node
      */
-    public static Node start(NodeConfig config, ClusterRecord cluster, ObjectStore store, ByteBufAllocator allocator) {
-        var node = new Node(config, cluster, store, allocator);
+    public static Node start(
+            NodeConfig config, ClusterRecord cluster, List<ObjectStore> buckets, ByteBufAllocator allocator) {
+        var node = new Node(config, cluster, buckets, allocator);
         try {
             node.server.startServices(node.services);
             node.agent.start();
@@ -147,12 +148,12 @@ public final class Node implements AutoCloseable {
 
     /** Sends the node's heartbeats to its monitors and to its clients. */
     private record HeartbeatPublisher(
-            Member self, MonitoredObjectStore store, ContainerHost host, PeerService peers, RoutingService routing)
+            Member self, StoreMonitor store, ContainerHost host, PeerService peers, RoutingService routing)
             implements ClusterAgent.LocalMember {
         @Override
-        public boolean onTick() {
+        public boolean onTick(boolean peerSuspectsStore) {
             StoreHealth previous = store.getHealth();
-            store.onTick();
+            store.onTick(peerSuspectsStore);
             return store.getHealth() != previous;
         }
 

@@ -97,6 +97,15 @@ class FailoverTest {
     }
 
     @Test
+    void nodeWhoseCreatesFailLosesItsContainers() {
+        traffic.appendDuring(() -> cluster.failCreates("node-1"));
+
+        assertThat(cluster.getTopology().getRoutesList())
+                .noneMatch(route -> route.getNodeId().equals("node-1"));
+        traffic.verifySegments();
+    }
+
+    @Test
     void servesWithoutZooKeeperAndMovesNothingWhenItReturnsEmpty() throws IOException {
         List<Route> routes = cluster.getTopology().getRoutesList();
         traffic.appendDuring(cluster::stopZooKeeper);

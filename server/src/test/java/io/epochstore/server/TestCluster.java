@@ -56,6 +56,7 @@ final class TestCluster implements AutoCloseable {
             ClusterRecord.format(List.of(store), List.of("test"), CONTAINER_COUNT, new Random());
     private final Map<String, Node> nodes = new TreeMap<>();
     private final Set<String> nodesWithoutStore = ConcurrentHashMap.newKeySet();
+    private final Set<String> nodesWithoutCreates = ConcurrentHashMap.newKeySet();
     private final Set<String> corruptKeys = ConcurrentHashMap.newKeySet();
     private final Queue<String> rejectedReads = new LinkedBlockingQueue<>();
     private final Path directory;
@@ -122,11 +123,15 @@ final class TestCluster implements AutoCloseable {
                 null,
                 2,
                 ContainerConfig.DEFAULT);
-        nodes.put(nodeId, Node.start(config, clusterRecord, new NodeStore(nodeId), ByteBufAllocator.DEFAULT));
+        nodes.put(nodeId, Node.start(config, clusterRecord, List.of(new NodeStore(nodeId)), ByteBufAllocator.DEFAULT));
     }
 
     void isolateFromStore(String nodeId) {
         nodesWithoutStore.add(nodeId);
+    }
+
+    void failCreates(String nodeId) {
+        nodesWithoutCreates.add(nodeId);
     }
 
     void rejectNextReads(String key, int readCount) {
@@ -163,6 +168,10 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public CreateResult create(String key, ByteBuf content) {
+            if (nodesWithoutCreates.contains(nodeId)) {
+                throw new ObjectStoreException(
+                        ObjectStoreException.Kind.TRANSIENT, "the create of " + key + " timed out");
+            }
             return connectToStore().create(key, content);
         }
 

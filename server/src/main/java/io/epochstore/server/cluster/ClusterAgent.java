@@ -4,6 +4,7 @@ import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Futures;
 import java.time.Duration;
 import java.util.HashSet;
@@ -48,7 +49,7 @@ public final class ClusterAgent implements AutoCloseable {
     /** The node on whose behalf the agent runs. Called on the agent's thread. */
     public interface LocalMember {
         /** Advances the timers that count ticks, and returns whether a state in the heartbeat has changed. */
-        boolean onTick();
+        boolean onTick(boolean peerSuspectsStore);
 
         /** Sends the node's current state to the members that monitor it, and returns that state. */
         Heartbeat publishHeartbeat();
@@ -88,7 +89,7 @@ public final class ClusterAgent implements AutoCloseable {
     private void onTick() {
         tickCount++;
         coordinator.onTick();
-        boolean stateChanged = localMember.onTick();
+        boolean stateChanged = localMember.onTick(isStoreSuspectedByPeer());
         detector.onTick();
         if (stateChanged || tickCount % HEARTBEAT_INTERVAL_TICKS == 0) {
             publishHeartbeat();
@@ -106,21 +107,25 @@ public final class ClusterAgent implements AutoCloseable {
         return member == self ? ownHealth : detector.getHealth(member);
     }
 
+    private boolean isStoreSuspectedByPeer() {
+        return coordinator.getView().getLiveMembers().stream()
+                .map(entry -> detector.getHealth(entry.getMember().getIncarnation()))
+                .anyMatch(health -> health.hasStoreHealth(StoreHealth.SUSPECT, StoreHealth.UNREACHABLE));
+    }
+
     private void evaluateCluster() {
         boolean mayWrite = !writeInProgress && !coordinator.isStale();
         ClusterView view = coordinator.getView();
-        List<Member> peers = Election.selectMonitoredPeers(view, self);
-        detector.setMonitoredPeers(peers);
-        if (shouldControl(view) && mayWrite) {
+        detector.setMonitoredPeers(Election.selectMonitoredPeers(view, self));
+        boolean controls = shouldControl(view);
+        boolean observes = controls || Election.isControllerOrStandby(view, self);
+        coordinator.setRegistrationsWatched(observes || !Election.isSuccessor(view, self));
+        if (controls && mayWrite && view.hasRegistrations()) {
             controller
                     .planAssignment(view, this::getHealth, System.nanoTime())
                     .ifPresent(next -> writeAssignment(view, next));
-            return;
-        }
-        for (Member peer : peers) {
-            if (getHealth(peer.getIncarnation()) instanceof PeerHealth.Alive(Heartbeat heartbeat)) {
-                controller.recordCounters(heartbeat);
-            }
+        } else if (observes) {
+            controller.observeCluster(view, this::getHealth, System.nanoTime());
         }
     }
 

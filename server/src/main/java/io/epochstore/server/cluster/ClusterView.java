@@ -8,12 +8,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * An immutable copy of the cluster's state in ZooKeeper.
  *
- * @param version the version of the assignment znode
- * @param registrations the members that have a ZooKeeper session, by incarnation
+ * @param version the version that a compare-and-set of the assignment expects
+ * @param registrations the members that have a ZooKeeper session, by incarnation; empty unless this member watches them
  */
 public record ClusterView(Assignment assignment, int version, Map<Long, Member> registrations) {
     /** Returns the view of a cluster that has no member. */
@@ -22,6 +23,17 @@ public record ClusterView(Assignment assignment, int version, Map<Long, Member> 
                 .addAllContainers(Collections.nCopies(containerCount, ContainerEntry.getDefaultInstance()))
                 .build();
         return new ClusterView(assignment, 0, Map.of());
+    }
+
+    /** Returns the ids of the containers whose entries differ between two assignments of one cluster. */
+    public static int[] findChangedContainers(Assignment previous, Assignment current) {
+        return IntStream.range(0, current.getContainersCount())
+                .filter(containerId -> !current.getContainers(containerId).equals(previous.getContainers(containerId)))
+                .toArray();
+    }
+
+    boolean hasRegistrations() {
+        return !registrations.isEmpty();
     }
 
     public ContainerEntry getContainer(int containerId) {

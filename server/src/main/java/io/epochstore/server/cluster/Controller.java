@@ -6,6 +6,7 @@ import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.HostedContainer;
+import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.placement.Availability;
 import io.epochstore.server.placement.ContainerPlacement;
 import io.epochstore.server.placement.Placement;
@@ -56,6 +57,7 @@ final class Controller {
 
     /** Returns the assignment to write, which names this member as controller, or empty if no change is due. */
     Optional<Assignment> planAssignment(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
+        membership.observeMembers(view, nowNanos);
         Assignment.Builder next = view.assignment().toBuilder().setController(selfIncarnation);
         Map<Long, Availability> liveMembers = membership.updateMembers(next, view.registrations(), peers, nowNanos);
         Map<ReportKey, HostedContainer> reports = collectReports(liveMembers.keySet(), peers);
@@ -76,15 +78,21 @@ final class Controller {
         } else {
             placeContainers(next, liveMembers, nowNanos);
         }
-        if (next.build().equals(view.assignment())) {
-            return Optional.empty();
-        }
-        latestReports.forEach((containerId, report) -> refreshCounters(next.getContainersBuilder(containerId), report));
-        return Optional.of(next.build());
+        refreshChangedEntries(view, next);
+        return Optional.of(next.build()).filter(planned -> !planned.equals(view.assignment()));
     }
 
-    /** Keeps the positions and loads in {@code heartbeat}. A standby calls this too, to have hints when it succeeds. */
-    void recordCounters(Heartbeat heartbeat) {
+    /** Keeps a standby ready to succeed the controller, with current takeover hints and failure histories. */
+    void observeCluster(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
+        membership.observeMembers(view, nowNanos);
+        for (MemberEntry entry : view.getLiveMembers()) {
+            if (peers.apply(entry.getMember().getIncarnation()) instanceof PeerHealth.Alive(Heartbeat heartbeat)) {
+                recordCounters(heartbeat);
+            }
+        }
+    }
+
+    private void recordCounters(Heartbeat heartbeat) {
         for (HostedContainer report : heartbeat.getContainersList()) {
             if (report.getState() == HostedContainer.State.SERVING) {
                 latestReports.merge(report.getContainerId(), report, Controller::selectLaterReport);
@@ -219,9 +227,16 @@ final class Controller {
         entry.setOwner(owner).clearTarget().setPinned(false);
     }
 
-    private static void refreshCounters(ContainerEntry.Builder entry, HostedContainer report) {
-        if (report.getPosition().getEpoch() >= entry.getHint().getEpoch()) {
-            entry.setHint(report.getPosition()).setLoadBytesPerSecond(report.getLoadBytesPerSecond());
-        }
+    /** Only a new owner or target needs the hint and load. Refreshing every entry would make each delta complete. */
+    private void refreshChangedEntries(ClusterView view, Assignment.Builder next) {
+        latestReports.forEach((containerId, report) -> {
+            ContainerEntry entry = next.getContainers(containerId);
+            if (!entry.equals(view.getContainer(containerId))
+                    && report.getPosition().getEpoch() >= entry.getHint().getEpoch()) {
+                next.getContainersBuilder(containerId)
+                        .setHint(report.getPosition())
+                        .setLoadBytesPerSecond(report.getLoadBytesPerSecond());
+            }
+        });
     }
 }

@@ -42,6 +42,7 @@ public final class Coordinator implements AutoCloseable {
     private final AtomicBoolean viewOutdated = new AtomicBoolean(true);
     private final AtomicInteger ticksSinceResponse = new AtomicInteger(STALE_TICKS);
     private volatile ClusterView view;
+    private volatile boolean registrationsWatched;
 
     public Coordinator(String connectString, String clusterId, int containerCount, Member self) {
         this.view = ClusterView.createEmpty(containerCount);
@@ -60,6 +61,7 @@ public final class Coordinator implements AutoCloseable {
     public void start() {
         curator.getConnectionStateListenable().addListener((_, state) -> {
             LOG.info("ZooKeeper connection is {}", state);
+            znodes.invalidateWatches();
             invalidateView();
         });
         curator.start();
@@ -108,10 +110,18 @@ public final class Coordinator implements AutoCloseable {
     /** Writes {@code assignment} if {@code expected} is current. Completes after the view has been read again. */
     CompletableFuture<Boolean> compareAndSetAssignment(ClusterView expected, Assignment assignment) {
         return submitRequest(() -> {
-            boolean written = znodes.compareAndSetAssignment(expected.version(), assignment);
+            boolean written = znodes.compareAndSetAssignment(expected, assignment);
             reloadView();
             return written;
         });
+    }
+
+    /** Sets whether later views contain the registrations. If all members watched them, each join would notify all. */
+    void setRegistrationsWatched(boolean watched) {
+        if (registrationsWatched != watched) {
+            registrationsWatched = watched;
+            invalidateView();
+        }
     }
 
     /** Detects a silent connection sooner than the session timeout does, and retries a failed read. */
@@ -148,7 +158,7 @@ public final class Coordinator implements AutoCloseable {
 
     private ClusterView reloadView() throws Exception {
         viewOutdated.set(false);
-        ClusterView latest = znodes.readView(view);
+        ClusterView latest = znodes.readView(view, registrationsWatched);
         ticksSinceResponse.set(0);
         if (!latest.equals(view)) {
             view = latest;
@@ -174,6 +184,7 @@ public final class Coordinator implements AutoCloseable {
             ticksSinceResponse.set(0);
             return result;
         } catch (Exception failure) {
+            znodes.invalidateWatches();
             viewOutdated.set(true);
             LOG.warn("ZooKeeper request failed: {}", failure.toString());
             throw new CoordinationException("ZooKeeper request failed: " + failure.getMessage(), failure);

@@ -1,7 +1,9 @@
 package io.epochstore.server.cluster;
 
+import com.google.common.math.LongMath;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -14,15 +16,21 @@ final class Election {
     /** Members besides the controller that monitor everyone, so that they can act as soon as they succeed it. */
     private static final int STANDBY_COUNT = 2;
 
-    private static final int MAX_CLAIM_DELAY_TICKS = 3;
-
     private Election() {}
+
+    static boolean isControllerOrStandby(ClusterView view, long self) {
+        return self == view.assignment().getController()
+                || streamSuccessors(view).limit(STANDBY_COUNT).anyMatch(member -> member == self);
+    }
+
+    static boolean isSuccessor(ClusterView view, long self) {
+        return streamSuccessors(view).anyMatch(member -> member == self);
+    }
 
     /** Returns the peers that {@code self} monitors: all of them for the controller and standbys, else the controller. */
     static List<Member> selectMonitoredPeers(ClusterView view, long self) {
         long controller = view.assignment().getController();
-        boolean monitorsAll = self == controller
-                || streamSuccessors(view).limit(STANDBY_COUNT).anyMatch(member -> member == self);
+        boolean monitorsAll = isControllerOrStandby(view, self);
         return view.assignment().getMembersList().stream()
                 .map(MemberEntry::getMember)
                 .filter(member ->
@@ -33,21 +41,21 @@ final class Election {
     /** Returns whether {@code self} may replace the controller, whose health it observes as {@code controllerHealth}. */
     static boolean mayClaim(ClusterView view, long self, PeerHealth controllerHealth) {
         long controller = view.assignment().getController();
-        if (controllerHealth.equals(PeerHealth.Missing.SILENT)
-                && view.registrations().containsKey(controller)) {
+        if (controllerHealth.equals(PeerHealth.Missing.SILENT)) {
             // A member that the controller cannot hear either is probably the partitioned side.
-            return streamSuccessors(view).anyMatch(member -> member == self);
+            return isSuccessor(view, self)
+                    || (view.hasRegistrations() && !view.registrations().containsKey(controller));
         }
         return controllerHealth.isFailed() || view.findMember(controller).isEmpty();
     }
 
-    /** Returns how long {@code self} waits for the members that precede it to claim. */
+    /** Returns how long {@code self} waits for the members that precede it to claim. Each tick doubles the claimants. */
     static long getClaimDelayTicks(ClusterView view, long self, LongFunction<PeerHealth> peers) {
-        return streamSuccessors(view)
+        long predecessorCount = streamSuccessors(view)
                 .takeWhile(member -> member != self)
                 .filter(member -> !peers.apply(member).isFailed())
-                .limit(MAX_CLAIM_DELAY_TICKS)
                 .count();
+        return LongMath.log2(predecessorCount + 1, RoundingMode.CEILING);
     }
 
     private static LongStream streamSuccessors(ClusterView view) {

@@ -20,7 +20,6 @@ import java.util.concurrent.Executor;
  * suspects nobody.
  */
 final class FailureDetector {
-    static final int SILENCE_TICKS = 10;
 
     /** Extra time for the first heartbeat, which includes connection setup and class loading. */
     private static final int STARTUP_TICKS = 15;
@@ -33,6 +32,7 @@ final class FailureDetector {
     private final HeartbeatTransport transport;
     private final Executor executor;
     private final Runnable onChange;
+    private final SilenceTimeout timeout = new SilenceTimeout();
     private final Map<Long, PeerMonitor> monitors = new HashMap<>();
 
     /** Creates a detector that runs {@code onChange} when a peer's health or a state in its heartbeat changes. */
@@ -61,6 +61,7 @@ final class FailureDetector {
     }
 
     void onTick() {
+        timeout.onTick();
         monitors.values().forEach(PeerMonitor::onTick);
     }
 
@@ -96,7 +97,7 @@ final class FailureDetector {
                 if (silentTicks % RECONNECT_INTERVAL_TICKS == 0) {
                     openStream();
                 }
-            } else if (silentTicks > 0 && silentTicks % SILENCE_TICKS == 0) {
+            } else if (silentTicks >= timeout.getTicks() && silentTicks % SilenceTimeout.MIN_TICKS == 0) {
                 setMissing(PeerHealth.Missing.SILENT);
                 // After a partition, a new connection recovers sooner than TCP retransmission does.
                 openStream();
@@ -133,6 +134,7 @@ final class FailureDetector {
             }
             Heartbeat states = clearCounters(heartbeat);
             boolean changed = health instanceof PeerHealth.Missing || !states.equals(latestStates);
+            timeout.recordHeartbeat(silentTicks);
             silentTicks = 0;
             closedStreamCount = 0;
             latestStates = states;

@@ -1,5 +1,6 @@
 package io.epochstore.server.cluster;
 
+import com.google.common.collect.Maps;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
@@ -12,34 +13,64 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongFunction;
 
 /** The controller's rules for admitting, failing and removing members. Not thread-safe. */
 final class MembershipPolicy {
-    private static final Duration INITIAL_PROBATION = Duration.ofSeconds(10);
-    private static final int MAX_PROBATION_DOUBLINGS = 5;
+    private static final Duration INITIAL_PROBATION = Duration.ofSeconds(5);
+    private static final int MAX_PROBATION_DOUBLINGS = 6;
     private static final Duration FAILURE_HISTORY_RETENTION = Duration.ofMinutes(10);
 
     /** Keyed by node id, so that a crash loop counts although each process has a new incarnation. */
     private final Map<String, FailureHistory> failures = new HashMap<>();
 
-    private Set<Long> previouslyLive = Set.of();
+    private Map<Long, MemberEntry> previouslyLive = Map.of();
 
-    private record FailureHistory(int failureCount, long lastFailureNanos) {
-        /** A first failure has no probation, so a restarted node takes load at once. */
-        boolean isOnProbation(long nowNanos) {
-            return failureCount >= 2
-                    && nowNanos - lastFailureNanos
-                            < (INITIAL_PROBATION.toNanos() << Math.min(failureCount - 2, MAX_PROBATION_DOUBLINGS));
+    /**
+     * The recent failures of one node.
+     *
+     * @param incarnation the process that failed last
+     * @param lastEventNanos when that process failed or, if it became live again, when it did so
+     */
+    private record FailureHistory(int failureCount, long incarnation, long lastEventNanos) {
+        /** A new process takes load at once after a first failure. A process that resumes may still be overloaded. */
+        boolean isOnProbation(MemberEntry entry, long nowNanos) {
+            long probationNanos = INITIAL_PROBATION.toNanos() << Math.min(failureCount - 1, MAX_PROBATION_DOUBLINGS);
+            boolean recent = nowNanos - lastEventNanos < probationNanos;
+            return entry.getMember().getIncarnation() == incarnation
+                    ? recent || !entry.getLive()
+                    : recent && failureCount >= 2;
         }
+    }
+
+    /** Records the failures and recoveries in {@code view}. A standby calls this too, so an election keeps probations. */
+    void observeMembers(ClusterView view, long nowNanos) {
+        failures.values()
+                .removeIf(history -> nowNanos - history.lastEventNanos() > FAILURE_HISTORY_RETENTION.toNanos());
+        Map<Long, MemberEntry> live = Maps.uniqueIndex(
+                view.getLiveMembers(), entry -> entry.getMember().getIncarnation());
+        previouslyLive.forEach((incarnation, entry) -> {
+            if (!live.containsKey(incarnation) && !entry.getDraining()) {
+                failures.merge(
+                        entry.getMember().getNodeId(),
+                        new FailureHistory(1, incarnation, nowNanos),
+                        (history, _) -> new FailureHistory(history.failureCount() + 1, incarnation, nowNanos));
+            }
+        });
+        live.forEach((incarnation, entry) -> {
+            String nodeId = entry.getMember().getNodeId();
+            FailureHistory history = failures.get(nodeId);
+            if (history != null && history.incarnation() == incarnation && !previouslyLive.containsKey(incarnation)) {
+                failures.put(nodeId, new FailureHistory(history.failureCount(), incarnation, nowNanos));
+            }
+        });
+        previouslyLive = live;
     }
 
     /** Rewrites the members of {@code next}, and returns the availability of the live ones. */
     Map<Long, Availability> updateMembers(
             Assignment.Builder next, Map<Long, Member> registrations, LongFunction<PeerHealth> peers, long nowNanos) {
-        failures.values()
-                .removeIf(history -> nowNanos - history.lastFailureNanos() > FAILURE_HISTORY_RETENTION.toNanos());
+
         List<MemberEntry> entries = admitMembers(next.getMembersList(), registrations);
         Connectivity connectivity = Connectivity.measure(entries, peers);
         Map<Long, Availability> liveMembers = new HashMap<>();
@@ -51,17 +82,12 @@ final class MembershipPolicy {
             boolean live = isLive(entry, registered, health, connectivity);
             if (live) {
                 liveMembers.put(incarnation, getAvailability(entry, registered, health, nowNanos));
-            } else if (previouslyLive.contains(incarnation) && !entry.getDraining()) {
-                failures.merge(
-                        entry.getMember().getNodeId(),
-                        new FailureHistory(1, nowNanos),
-                        (history, _) -> new FailureHistory(history.failureCount() + 1, nowNanos));
             }
             if (live || registered) {
                 next.addMembers(entry.toBuilder().setLive(live));
             }
         }
-        previouslyLive = liveMembers.keySet();
+
         return liveMembers;
     }
 
@@ -78,7 +104,8 @@ final class MembershipPolicy {
     private static boolean isLive(MemberEntry entry, boolean registered, PeerHealth health, Connectivity connectivity) {
         return switch (health) {
             case PeerHealth.Alive(Heartbeat heartbeat) ->
-                heartbeat.getStoreHealth() != StoreHealth.UNREACHABLE || !connectivity.anyMemberReachesStore();
+                heartbeat.getStoreHealth() != StoreHealth.UNREACHABLE
+                        || (entry.getLive() && !connectivity.storeVerified());
             case PeerHealth.Missing.UNKNOWN -> entry.getLive();
             case PeerHealth.Missing.SILENT -> entry.getLive() && registered && connectivity.controllerInMinority();
             case PeerHealth.Missing.REFUSED -> false;
@@ -90,22 +117,19 @@ final class MembershipPolicy {
             return Availability.DRAINING;
         }
         FailureHistory history = failures.get(entry.getMember().getNodeId());
-        boolean onProbation = history != null && history.isOnProbation(nowNanos);
-        boolean healthy = reachesStore(health) || health.equals(PeerHealth.Missing.UNKNOWN);
+        boolean onProbation = history != null && history.isOnProbation(entry, nowNanos);
+        boolean healthy = health.hasStoreHealth(StoreHealth.REACHABLE, StoreHealth.VERIFIED)
+                || health.equals(PeerHealth.Missing.UNKNOWN);
         return registered && healthy && !onProbation ? Availability.ACCEPTING : Availability.DEGRADED;
-    }
-
-    private static boolean reachesStore(PeerHealth health) {
-        return health instanceof PeerHealth.Alive(Heartbeat heartbeat)
-                && heartbeat.getStoreHealth() == StoreHealth.REACHABLE;
     }
 
     /**
      * Tells the failure of one member from a failure of the store or of the controller's own network.
      *
      * @param controllerInMinority more live members are silent than alive
+     * @param storeVerified a live member has just read from and written to every bucket
      */
-    private record Connectivity(boolean controllerInMinority, boolean anyMemberReachesStore) {
+    private record Connectivity(boolean controllerInMinority, boolean storeVerified) {
         static Connectivity measure(List<MemberEntry> entries, LongFunction<PeerHealth> peers) {
             List<PeerHealth> healths = entries.stream()
                     .filter(MemberEntry::getLive)
@@ -115,7 +139,7 @@ final class MembershipPolicy {
                     healths.stream().filter(PeerHealth.Alive.class::isInstance).count();
             return new Connectivity(
                     Collections.frequency(healths, PeerHealth.Missing.SILENT) > aliveCount,
-                    healths.stream().anyMatch(MembershipPolicy::reachesStore));
+                    healths.stream().anyMatch(health -> health.hasStoreHealth(StoreHealth.VERIFIED)));
         }
     }
 }

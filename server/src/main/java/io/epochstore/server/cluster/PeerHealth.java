@@ -1,6 +1,8 @@
 package io.epochstore.server.cluster;
 
 import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.StoreHealth;
+import java.util.List;
 
 /** What one member has observed of another. */
 sealed interface PeerHealth {
@@ -15,6 +17,11 @@ sealed interface PeerHealth {
         SILENT,
         /** Its address refuses connections or belongs to another process. */
         REFUSED
+    }
+
+    /** Returns whether the peer is alive and reports one of {@code healths}. */
+    default boolean hasStoreHealth(StoreHealth... healths) {
+        return this instanceof Alive(Heartbeat heartbeat) && List.of(healths).contains(heartbeat.getStoreHealth());
     }
 
     default boolean isFailed() {

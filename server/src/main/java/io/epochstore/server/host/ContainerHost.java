@@ -6,9 +6,11 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.TakeoverReport;
+import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.server.cluster.ClusterView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +28,9 @@ public final class ContainerHost implements AutoCloseable {
             Queues.synchronizedQueue(EvictingQueue.create(MAX_TAKEOVER_REPORTS));
     private final List<Runnable> stateListeners = new CopyOnWriteArrayList<>();
 
+    /** Confined to the coordinator's thread. */
+    private Assignment appliedAssignment;
+
     /** A container that serves, with its recent ingest rate. */
     public record ServingContainer(ContainerStatus status, long appendBytesPerSecond) {}
 
@@ -36,11 +41,8 @@ public final class ContainerHost implements AutoCloseable {
                         0, context.coordinator().getView().assignment().getContainersCount())
                 .mapToObj(containerId -> new ContainerSupervisor(containerId, context, listener))
                 .toList();
-        context.coordinator().addListener(view -> {
-            // Routes come first, so that the requests of a closed instance are redirected to its successor.
-            context.routingTable().mergeAssignment(view.assignment());
-            supervisors.forEach(ContainerSupervisor::applyAssignment);
-        });
+        this.appliedAssignment = context.coordinator().getView().assignment();
+        context.coordinator().addListener(view -> applyAssignment(view.assignment(), context.routingTable()));
     }
 
     /** Runs {@code listener}, which must not block, whenever a container starts or stops serving. */
@@ -116,6 +118,18 @@ public final class ContainerHost implements AutoCloseable {
     public void close() {
         supervisors.forEach(ContainerSupervisor::stopOpening);
         supervisors.forEach(ContainerSupervisor::closeInstance);
+    }
+
+    private void applyAssignment(Assignment assignment, RoutingTable routingTable) {
+        int[] changedIds = ClusterView.findChangedContainers(appliedAssignment, assignment);
+        // Routes come first, so that the requests of a closed instance are redirected to its successor.
+        routingTable.mergeAssignment(assignment, changedIds);
+        if (assignment.getRetentionPaused() == appliedAssignment.getRetentionPaused()) {
+            IntStream.of(changedIds).mapToObj(supervisors::get).forEach(ContainerSupervisor::applyAssignment);
+        } else {
+            supervisors.forEach(ContainerSupervisor::applyAssignment);
+        }
+        appliedAssignment = assignment;
     }
 
     private static Optional<HostedContainer> sampleContainer(Tenure tenure) {

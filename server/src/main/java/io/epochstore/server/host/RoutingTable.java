@@ -7,20 +7,30 @@ import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /** The newest route of each container that this node knows, from the assignment and from its own events. Thread-safe. */
 public final class RoutingTable {
-    private final Map<Integer, Route> routes = new ConcurrentSkipListMap<>();
+
     private final Map<Integer, Route> handoffRedirects = new ConcurrentHashMap<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+    // Guarded by this.
+    private final Map<Integer, Long> versionsByContainer = new HashMap<>();
+    private final NavigableMap<Long, Route> routesByVersion = new TreeMap<>();
+    private long latestVersion;
+
+    /** The routes that changed after some version of the table, up to {@code version}. */
+    public record Changes(List<Route> routes, long version) {}
 
     /** Runs {@code listener}, which must not block, after each change. */
     public void addListener(Runnable listener) {
@@ -28,38 +38,61 @@ public final class RoutingTable {
     }
 
     public Optional<Route> findRoute(int containerId) {
-        return Stream.of(handoffRedirects, routes)
-                .flatMap(source -> Stream.ofNullable(source.get(containerId)))
+        return Stream.concat(
+                        Stream.ofNullable(handoffRedirects.get(containerId)), findPublishedRoute(containerId).stream())
                 .reduce(RoutingTable::selectNewer);
     }
 
-    /** Returns a copy of the known routes, by ascending container id. */
-    public Map<Integer, Route> getRoutes() {
-        return new LinkedHashMap<>(routes);
+    /** Returns the known routes, by ascending container id. */
+    public List<Route> getRoutes() {
+        return getChangesAfter(0).routes().stream()
+                .sorted(Comparator.comparingInt(Route::getContainerId))
+                .toList();
     }
 
-    void mergeAssignment(Assignment assignment) {
+    /** Takes time in proportion to the result. Version 0 is the empty table. */
+    public synchronized Changes getChangesAfter(long version) {
+        return new Changes(List.copyOf(routesByVersion.tailMap(version, false).values()), latestVersion);
+    }
+
+    void mergeAssignment(Assignment assignment, int[] changedContainerIds) {
         Map<Long, MemberEntry> members = Maps.uniqueIndex(
                 assignment.getMembersList(), entry -> entry.getMember().getIncarnation());
-        for (int containerId = 0; containerId < assignment.getContainersCount(); containerId++) {
+        for (int containerId : changedContainerIds) {
             ContainerEntry entry = assignment.getContainers(containerId);
             MemberEntry owner = members.get(entry.getOwner());
             if (owner != null) {
-                Route route = createRoute(containerId, owner.getMember(), entry.getEpoch(), entry.getServing());
-                routes.merge(containerId, route, RoutingTable::selectNewer);
+                mergeRoute(createRoute(containerId, owner.getMember(), entry.getEpoch(), entry.getServing()));
             }
         }
         listeners.forEach(Runnable::run);
     }
 
     void mergeServingRoute(int containerId, Member owner, long epoch) {
-        routes.merge(containerId, createRoute(containerId, owner, epoch, true), RoutingTable::selectNewer);
+        mergeRoute(createRoute(containerId, owner, epoch, true));
         listeners.forEach(Runnable::run);
     }
 
     /** Redirects refused requests to {@code target}. Watches omit it: accepted requests must finish on this node. */
     void setHandoffRedirect(int containerId, Member target, long epoch) {
         handoffRedirects.put(containerId, createRoute(containerId, target, epoch, false));
+    }
+
+    private synchronized Optional<Route> findPublishedRoute(int containerId) {
+        return Optional.ofNullable(versionsByContainer.get(containerId)).map(routesByVersion::get);
+    }
+
+    private synchronized void mergeRoute(Route route) {
+        if (findPublishedRoute(route.getContainerId())
+                .filter(known -> selectNewer(known, route).equals(known))
+                .isPresent()) {
+            return;
+        }
+        routesByVersion.put(++latestVersion, route);
+        Long replacedVersion = versionsByContainer.put(route.getContainerId(), latestVersion);
+        if (replacedVersion != null) {
+            routesByVersion.remove(replacedVersion);
+        }
     }
 
     private static Route createRoute(int containerId, Member owner, long epoch, boolean serving) {

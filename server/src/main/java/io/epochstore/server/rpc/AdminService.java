@@ -62,7 +62,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         GetClusterStatusResponse.Builder status = GetClusterStatusResponse.newBuilder()
                 .setClusterId(clusterId)
                 .setContainerCount(host.getContainerCount())
-                .addAllRoutes(context.routingTable().getRoutes().values())
+                .addAllRoutes(context.routingTable().getRoutes())
                 .setRetentionPaused(view.assignment().getRetentionPaused());
         view.findMember(view.assignment().getController())
                 .map(Member::getNodeId)

@@ -1,14 +1,13 @@
 package io.epochstore.server.rpc;
 
-import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.epochstore.protocol.v1.RoutingUpdate;
 import io.epochstore.protocol.v1.WatchRoutesRequest;
+import io.epochstore.server.cluster.ClusterView;
 import io.epochstore.server.cluster.Coordinator;
 import io.epochstore.server.host.RoutingTable;
 import io.grpc.stub.StreamObserver;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -19,62 +18,58 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
     private final RoutingTable routingTable;
 
     /** What each client has received. Guarded by this. */
-    private final Map<ResponseStream<RoutingUpdate>, Snapshot> watches = new HashMap<>();
+    private final Map<ResponseStream<RoutingUpdate>, Progress> watches = new HashMap<>();
 
-    private record Snapshot(Map<Integer, Route> routes, List<String> nodeAddresses) {}
+    /** Guarded by this. Replaced only by a different list, so that most comparisons end at its identity. */
+    private List<String> nodeAddresses = List.of();
+
+    private record Progress(long tableVersion, List<String> nodeAddresses) {}
 
     public RoutingService(String clusterId, Coordinator coordinator, RoutingTable routingTable) {
         this.clusterId = clusterId;
         this.coordinator = coordinator;
         this.routingTable = routingTable;
+        coordinator.addListener(this::updateNodeAddresses);
     }
 
     @Override
     public synchronized void watchRoutes(WatchRoutesRequest request, StreamObserver<RoutingUpdate> observer) {
         var stream = new ResponseStream<>(observer, Calls.CONTROL_BUFFER_BYTES);
-        Snapshot current = takeSnapshot();
-        stream.sendResponse(computeUpdate(new Snapshot(Map.of(), List.of()), current)
+        RoutingUpdate.Builder first = RoutingUpdate.newBuilder()
                 .setClusterId(clusterId)
-                .setContainerCount(coordinator.getView().assignment().getContainersCount())
-                .build());
-        watches.put(stream, current);
+                .setContainerCount(coordinator.getView().assignment().getContainersCount());
+        watches.put(stream, sendUpdate(stream, new Progress(0, List.of()), first));
         stream.addTerminationListener(() -> removeWatch(stream));
     }
 
     /** Sends each client what has changed, which may be nothing. */
     public synchronized void publishUpdate() {
-        Snapshot current = takeSnapshot();
-        IdentityHashMap<Snapshot, RoutingUpdate> updates = new IdentityHashMap<>();
-        watches.replaceAll((stream, sent) -> {
-            if (!stream.isReady()) {
-                return sent;
-            }
-            stream.sendResponse(updates.computeIfAbsent(
-                    sent, _ -> computeUpdate(sent, current).build()));
-            return current;
-        });
+        watches.replaceAll(
+                (stream, sent) -> stream.isReady() ? sendUpdate(stream, sent, RoutingUpdate.newBuilder()) : sent);
     }
 
     private synchronized void removeWatch(ResponseStream<RoutingUpdate> stream) {
         watches.remove(stream);
     }
 
-    private Snapshot takeSnapshot() {
-        List<String> addresses = coordinator.getView().getLiveMembers().stream()
+    private synchronized void updateNodeAddresses(ClusterView view) {
+        List<String> addresses = view.getLiveMembers().stream()
                 .map(entry -> entry.getMember().getClientAddress())
                 .toList();
-        return new Snapshot(routingTable.getRoutes(), addresses);
+        if (!addresses.equals(nodeAddresses)) {
+            nodeAddresses = addresses;
+            publishUpdate();
+        }
     }
 
-    private RoutingUpdate.Builder computeUpdate(Snapshot sent, Snapshot current) {
-        RoutingUpdate.Builder update = RoutingUpdate.newBuilder().setStale(coordinator.isStale());
-        current.routes().forEach((containerId, route) -> {
-            if (!route.equals(sent.routes().get(containerId))) {
-                update.addRoutes(route);
-            }
-        });
-        return current.nodeAddresses().equals(sent.nodeAddresses())
-                ? update
-                : update.addAllNodeAddresses(current.nodeAddresses());
+    private Progress sendUpdate(ResponseStream<RoutingUpdate> stream, Progress sent, RoutingUpdate.Builder update) {
+        RoutingTable.Changes changes = routingTable.getChangesAfter(sent.tableVersion());
+        if (!nodeAddresses.equals(sent.nodeAddresses())) {
+            update.addAllNodeAddresses(nodeAddresses);
+        }
+        stream.sendResponse(update.setStale(coordinator.isStale())
+                .addAllRoutes(changes.routes())
+                .build());
+        return new Progress(changes.version(), nodeAddresses);
     }
 }

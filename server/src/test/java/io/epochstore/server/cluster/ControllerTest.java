@@ -78,13 +78,34 @@ class ControllerTest {
     }
 
     @Test
-    void memberWithoutStoreLosesContainersUnlessNoMemberReachesStore() {
-        storeHealths.putAll(Map.of(1L, StoreHealth.SUSPECT, 2L, StoreHealth.UNREACHABLE, 3L, StoreHealth.SUSPECT));
+    void memberWithoutStoreLosesContainersOnlyIfAnotherHasVerifiedStore() {
+        storeHealths.putAll(Map.of(1L, StoreHealth.SUSPECT, 2L, StoreHealth.UNREACHABLE, 3L, StoreHealth.REACHABLE));
         assertNothingMoves();
 
-        storeHealths.remove(3L);
+        storeHealths.put(3L, StoreHealth.VERIFIED);
         runStep();
         assertThat(countContainers(2)).isZero();
+    }
+
+    @Test
+    void resumedMemberReceivesNoContainerUntilProbationEnds() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        runForSeconds(30);
+        failures.remove(2L);
+
+        runForSeconds(4);
+        assertThat(countContainers(2)).isZero();
+        runForSeconds(2);
+        assertThat(countContainers(2)).isPositive();
+    }
+
+    @Test
+    void failoverChangesOnlyEntriesOfFailedMember() {
+        Assignment before = assignment;
+        failures.put(2L, PeerHealth.Missing.REFUSED);
+        runForSeconds(1);
+
+        assertThat(ClusterView.findChangedContainers(before, assignment)).hasSize(4);
     }
 
     @Test

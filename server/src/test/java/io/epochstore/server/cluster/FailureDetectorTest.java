@@ -46,7 +46,7 @@ class FailureDetectorTest {
 
     @Test
     void silenceFailsPeerUntilNextHeartbeat() {
-        IntStream.range(1, FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
+        IntStream.range(1, SilenceTimeout.MIN_TICKS).forEach(_ -> detector.onTick());
         assertThat(detector.getHealth(PEER).isFailed()).isFalse();
 
         detector.onTick();
@@ -69,6 +69,27 @@ class FailureDetectorTest {
         sendHeartbeat(PEER, 1_000);
 
         assertThat(changeCount).hasValue(1);
+    }
+
+    @Test
+    void repeatedShortSilencesLengthenTimeoutUntilTheyCease() {
+        assertThat(IntStream.range(0, 100).filter(_ -> isSuspectedAfterSilence(15)))
+                .containsExactly(0, 1);
+
+        IntStream.range(0, SilenceTimeout.EPISODE_RETENTION_TICKS).forEach(_ -> isSuspectedAfterSilence(1));
+        assertThat(isSuspectedAfterSilence(SilenceTimeout.MIN_TICKS)).isTrue();
+    }
+
+    @Test
+    void longPausesDoNotLengthenTimeout() {
+        assertThat(List.of(30, 30, 30, SilenceTimeout.MIN_TICKS)).allMatch(this::isSuspectedAfterSilence);
+    }
+
+    private boolean isSuspectedAfterSilence(int ticks) {
+        IntStream.range(0, ticks).forEach(_ -> detector.onTick());
+        boolean suspected = detector.getHealth(PEER).isFailed();
+        sendHeartbeat(PEER, 0);
+        return suspected;
     }
 
     private void sendHeartbeat(long incarnation, long loadBytesPerSecond) {
