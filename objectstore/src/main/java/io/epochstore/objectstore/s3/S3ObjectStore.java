@@ -1,7 +1,6 @@
 package io.epochstore.objectstore.s3;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Strings.nullToEmpty;
 
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
@@ -11,97 +10,82 @@ import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
+import io.epochstore.objectstore.http.HttpTransport;
 import io.epochstore.runtime.Clock;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
-import java.io.EOFException;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.SdkHttpResponse;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.model.PutObjectResponse;
-import software.amazon.awssdk.services.s3.model.S3Error;
-import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.utils.DateUtils;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.utils.Md5Utils;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /** One prefix of one S3 bucket. Each call makes a single attempt. */
 final class S3ObjectStore implements ObjectStore, AutoCloseable {
-    private static final int COPY_BUFFER_BYTES = 64 * 1024;
-
     private final StoreUri uri;
-    private final S3Client client;
+    private final URI bucketUrl;
+    private final RequestSigner signer;
+    private final HttpTransport transport;
     private final Clock clock;
     private final StoreClock storeClock;
-    private final ByteBufAllocator allocator;
+    private final String userAgent;
 
-    S3ObjectStore(StoreUri uri, Clock clock, ByteBufAllocator allocator, String clientName) {
+    S3ObjectStore(
+            StoreUri uri,
+            URI bucketUrl,
+            RequestSigner signer,
+            HttpTransport transport,
+            Clock clock,
+            String clientName) {
         this.uri = uri;
-        this.client = S3Clients.create(uri, clientName);
+        this.bucketUrl = bucketUrl;
+        this.signer = signer;
+        this.transport = transport;
         this.clock = clock;
         this.storeClock = new StoreClock(clock);
-        this.allocator = allocator;
+        this.userAgent = "epochstore app/" + SdkHttpUtils.urlEncode(clientName);
     }
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        int sizeBytes = content.readableBytes();
-        checkArgument(sizeBytes > 0, "content of %s is empty", key);
-        long startNanos = clock.nanoTime();
-        try {
-            PutObjectResponse response = client.putObject(
-                    request -> request.bucket(uri.bucket())
-                            .key(uri.prefix() + key)
-                            .ifNoneMatch("*")
-                            .checksumCRC32C(S3Protocol.computeChecksum(content))
-                            .overrideConfiguration(
-                                    override -> override.apiCallTimeout(S3Protocol.getRequestTimeout(sizeBytes))),
-                    RequestBody.fromContentProvider(
-                            () -> new ByteBufInputStream(content.duplicate()), sizeBytes, "application/octet-stream"));
-            recordDate(startNanos, response.sdkHttpResponse());
-            return CreateResult.CREATED;
-        } catch (SdkException | UncheckedIOException failure) {
-            if (failure instanceof S3Exception error && error.statusCode() == 412) {
-                return CreateResult.ALREADY_EXISTS;
-            }
-            throw translateFailure("PUT", key, failure);
-        }
+        checkArgument(content.isReadable(), "content of %s is empty", key);
+        SdkHttpRequest.Builder request = newObjectRequest(SdkHttpMethod.PUT, key)
+                .putHeader("If-None-Match", "*")
+                .putHeader("x-amz-checksum-crc32c", S3Protocol.computeChecksum(content));
+        return call("PUT", key, request, content, response -> switch (response.status()
+                .code()) {
+            case 200 -> CreateResult.CREATED;
+            case 412 -> CreateResult.ALREADY_EXISTS;
+            default -> throw ErrorResponseException.decode(response);
+        });
     }
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        long startNanos = clock.nanoTime();
-        try (ResponseInputStream<GetObjectResponse> body = client.getObject(
-                request -> request.bucket(uri.bucket()).key(uri.prefix() + key).range(S3Protocol.formatRange(range)))) {
-            recordDate(startNanos, body.response().sdkHttpResponse());
-            return Optional.of(readBody(body, range));
-        } catch (S3Exception error) {
-            recordDate(startNanos, error.awsErrorDetails().sdkHttpResponse());
-            if (error.statusCode() == 404 && getErrorCode(error).equals("NoSuchKey")) {
+        SdkHttpRequest.Builder request = newObjectRequest(SdkHttpMethod.GET, key);
+        String rangeHeader = S3Protocol.formatRange(range);
+        if (rangeHeader != null) {
+            request.putHeader("Range", rangeHeader);
+        }
+        return call("GET", key, request, Unpooled.EMPTY_BUFFER, response -> {
+            if (S3Responses.isNoSuchKey(response)) {
                 return Optional.empty();
             }
-            if (error.statusCode() == 416) {
-                return readPastEnd(key, range);
-            }
-            throw translateFailure("GET", key, error);
-        } catch (SdkException | IOException | UncheckedIOException failure) {
-            throw translateFailure("GET", key, failure);
-        }
+            return switch (response.status().code()) {
+                case 200, 206 -> Optional.of(S3Responses.decodeContent(response, range));
+                case 416 -> readPastEnd(key, range);
+                default -> throw ErrorResponseException.decode(response);
+            };
+        });
     }
 
     @Override
@@ -110,32 +94,37 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         if (keys.isEmpty()) {
             return new DeleteResult(List.of(), List.of());
         }
-        List<ObjectIdentifier> objects = keys.stream()
-                .map(key -> ObjectIdentifier.builder().key(uri.prefix() + key).build())
-                .toList();
-        try {
-            return toDeleteResult(
-                    keys,
-                    client.deleteObjects(
-                            request -> request.bucket(uri.bucket()).delete(delete -> delete.objects(objects))));
-        } catch (SdkException | UncheckedIOException failure) {
-            throw translateFailure("DELETE", keys.getFirst(), failure);
-        }
+        byte[] body = S3Xml.formatDeleteRequest(
+                keys.stream().map(uri.prefix()::concat).toList());
+        // DeleteObjects requires a checksum, and Content-MD5 is the one that every compatible server accepts.
+        SdkHttpRequest.Builder request = newBucketRequest(SdkHttpMethod.POST)
+                .putRawQueryParameter("delete", "")
+                .putHeader("Content-Type", "application/xml")
+                .putHeader("Content-MD5", Md5Utils.md5AsBase64(body));
+        return call(
+                "DELETE",
+                keys.getFirst(),
+                request,
+                Unpooled.wrappedBuffer(body),
+                response -> S3Responses.decodeDeleteResult(requireSuccess(response), uri.prefix(), keys));
     }
 
     @Override
     public ListPage list(String prefix, @Nullable String cursor) {
-        try {
-            ListObjectsV2Response response = client.listObjectsV2(request ->
-                    request.bucket(uri.bucket()).prefix(uri.prefix() + prefix).continuationToken(cursor));
-            return new ListPage(
-                    response.contents().stream()
-                            .map(object -> new ListPage.Entry(removePrefix(object.key()), object.size()))
-                            .toList(),
-                    Boolean.TRUE.equals(response.isTruncated()) ? response.nextContinuationToken() : null);
-        } catch (SdkException | UncheckedIOException failure) {
-            throw translateFailure("LIST", prefix, failure);
+        SdkHttpRequest.Builder request = newBucketRequest(SdkHttpMethod.GET)
+                .putRawQueryParameter("list-type", "2")
+                // A foreign key may hold characters that XML cannot.
+                .putRawQueryParameter("encoding-type", "url")
+                .putRawQueryParameter("prefix", uri.prefix() + prefix);
+        if (cursor != null) {
+            request.putRawQueryParameter("continuation-token", cursor);
         }
+        return call(
+                "LIST",
+                prefix,
+                request,
+                Unpooled.EMPTY_BUFFER,
+                response -> S3Responses.decodeListPage(requireSuccess(response), uri.prefix()));
     }
 
     @Override
@@ -145,7 +134,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public void close() {
-        client.close();
+        transport.close();
     }
 
     /** Handles status 416, whose response need not state the object's size. */
@@ -159,72 +148,75 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         return Optional.of(new ObjectContent(Unpooled.EMPTY_BUFFER, 0));
     }
 
-    private ObjectContent readBody(ResponseInputStream<GetObjectResponse> body, ByteRange range) throws IOException {
-        int length = Math.toIntExact(body.response().contentLength());
-        String contentRange = body.response().contentRange();
-        long objectSize =
-                contentRange == null ? length : Long.parseLong(contentRange.substring(contentRange.indexOf('/') + 1));
-        if (length != range.getEndOffset(objectSize) - range.getStartOffset(objectSize)) {
-            body.abort();
-            throw new IOException("response has " + length + " bytes for " + range + " of " + objectSize + " bytes");
-        }
-        ByteBuf bytes = allocator.buffer(length, length);
+    private SdkHttpRequest.Builder newBucketRequest(SdkHttpMethod method) {
+        return SdkHttpRequest.builder().method(method).uri(bucketUrl);
+    }
+
+    private SdkHttpRequest.Builder newObjectRequest(SdkHttpMethod method, String key) {
+        return newBucketRequest(method)
+                .encodedPath(bucketUrl.getRawPath() + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(uri.prefix() + key));
+    }
+
+    private <T> T call(
+            String operation, String key, SdkHttpRequest.Builder request, ByteBuf body, ResponseDecoder<T> decoder) {
         try {
-            byte[] copyBuffer = new byte[Math.min(length, COPY_BUFFER_BYTES)];
-            while (bytes.isWritable()) {
-                int count = body.read(copyBuffer);
-                if (count < 0) {
-                    throw new EOFException(
-                            "response ended after " + bytes.readableBytes() + " of " + length + " bytes");
-                }
-                bytes.writeBytes(copyBuffer, 0, count);
+            FullHttpResponse response = send(request.build(), body);
+            try {
+                return decoder.decode(response);
+            } finally {
+                response.release();
             }
-            return new ObjectContent(bytes.retain(), objectSize);
-        } finally {
-            bytes.release();
+        } catch (IOException | SdkException failure) {
+            Kind kind = failure instanceof ErrorResponseException error ? error.kind : Kind.TRANSIENT;
+            throw new ObjectStoreException(
+                    kind, operation + " " + key + " in " + uri + " failed: " + failure.getMessage(), failure);
         }
     }
 
-    private DeleteResult toDeleteResult(List<String> keys, DeleteObjectsResponse response) {
-        Set<String> unconfirmedKeys = new LinkedHashSet<>(keys);
-        List<DeleteResult.Failure> failures = new ArrayList<>();
-        for (S3Error error : response.errors()) {
-            String key = removePrefix(error.key());
-            unconfirmedKeys.remove(key);
-            failures.add(new DeleteResult.Failure(
-                    key,
-                    S3Protocol.classifyError(200, nullToEmpty(error.code())),
-                    error.code() + ": " + error.message()));
+    private FullHttpResponse send(SdkHttpRequest unsignedRequest, ByteBuf body) throws IOException {
+        // Signing by the store's clock lets a node with a wrong clock work from its second request on.
+        HttpRequest request =
+                signer.sign(unsignedRequest, storeClock.estimateTimeMillis().orElseGet(clock::currentTimeMillis));
+        request.headers().set(HttpHeaderNames.USER_AGENT, userAgent);
+        if (body.isReadable()) {
+            request.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
         }
-        List<String> deletedKeys = response.deleted().stream()
-                .map(deleted -> removePrefix(deleted.key()))
-                .filter(unconfirmedKeys::contains)
-                .toList();
-        deletedKeys.forEach(unconfirmedKeys::remove);
-        unconfirmedKeys.forEach(
-                key -> failures.add(new DeleteResult.Failure(key, Kind.TRANSIENT, "the response omits this key")));
-        return new DeleteResult(deletedKeys, failures);
+        long startNanos = clock.nanoTime();
+        FullHttpResponse response = transport.send(request, body);
+        Long dateMillis = response.headers().getTimeMillis(HttpHeaderNames.DATE);
+        if (dateMillis != null) {
+            storeClock.recordResponse(startNanos, dateMillis);
+        }
+        return response;
     }
 
-    private void recordDate(long startNanos, SdkHttpResponse response) {
-        response.firstMatchingHeader("Date")
-                .ifPresent(date -> storeClock.recordResponse(
-                        startNanos, DateUtils.parseRfc1123Date(date).toEpochMilli()));
+    private static FullHttpResponse requireSuccess(FullHttpResponse response) throws ErrorResponseException {
+        if (response.status().code() != 200) {
+            throw ErrorResponseException.decode(response);
+        }
+        return response;
     }
 
-    private String removePrefix(String fullKey) {
-        return fullKey.substring(uri.prefix().length());
+    private interface ResponseDecoder<T> {
+        T decode(FullHttpResponse response) throws IOException;
     }
 
-    private ObjectStoreException translateFailure(String operation, String key, Exception failure) {
-        Kind kind = failure instanceof S3Exception error
-                ? S3Protocol.classifyError(error.statusCode(), getErrorCode(error))
-                : Kind.TRANSIENT;
-        return new ObjectStoreException(
-                kind, operation + " " + key + " in " + uri + " failed: " + failure.getMessage(), failure);
-    }
+    private static final class ErrorResponseException extends IOException {
+        private static final long serialVersionUID = 1;
 
-    private static String getErrorCode(S3Exception error) {
-        return nullToEmpty(error.awsErrorDetails().errorCode());
+        private final Kind kind;
+
+        private ErrorResponseException(Kind kind, String message) {
+            super(message);
+            this.kind = kind;
+        }
+
+        static ErrorResponseException decode(FullHttpResponse response) {
+            S3Xml error = S3Responses.decodeError(response);
+            int statusCode = response.status().code();
+            return new ErrorResponseException(
+                    S3Protocol.classifyError(statusCode, error.getText("Code")),
+                    ("HTTP " + statusCode + " " + error.getText("Code") + " " + error.getText("Message")).strip());
+        }
     }
 }

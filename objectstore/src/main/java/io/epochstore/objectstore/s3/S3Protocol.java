@@ -5,18 +5,13 @@ import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** The header values, error classes and timeouts of S3 requests. */
+/** The header values and error classes of S3 requests. */
 final class S3Protocol {
-    static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
-
-    private static final Duration BASE_REQUEST_TIMEOUT = Duration.ofSeconds(10);
-    private static final long MIN_BYTES_PER_MILLISECOND = 1000;
     private static final Set<String> THROTTLING_CODES = Set.of("SlowDown", "ServiceUnavailable");
     /** Errors with a 4xx status, or with none in a DeleteObjects result, that a later attempt can avoid. */
     private static final Set<String> TRANSIENT_CODES = Set.of(
@@ -31,11 +26,6 @@ final class S3Protocol {
             "XAmzContentChecksumMismatch");
 
     private S3Protocol() {}
-
-    /** Returns how long one attempt that transfers {@code sizeBytes} may take. */
-    static Duration getRequestTimeout(long sizeBytes) {
-        return BASE_REQUEST_TIMEOUT.plusMillis(sizeBytes / MIN_BYTES_PER_MILLISECOND);
-    }
 
     static Kind classifyError(int statusCode, String errorCode) {
         if (statusCode == 429 || statusCode == 503 || THROTTLING_CODES.contains(errorCode)) {

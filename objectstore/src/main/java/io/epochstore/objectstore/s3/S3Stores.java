@@ -2,19 +2,45 @@ package io.epochstore.objectstore.s3;
 
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.StripedObjectStore;
+import io.epochstore.objectstore.http.EventLoops;
+import io.epochstore.objectstore.http.HttpTransport;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 
-/** The connections to a cluster's buckets. The stores make a single attempt for each call. Thread-safe. */
+/**
+ * The connections to a cluster's buckets. Thread-safe.
+ *
+ * <p>The stores make a single attempt for each call. Credentials come from the AWS SDK's default provider chain, which
+ * also refreshes them.
+ */
 public final class S3Stores implements AutoCloseable {
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final int MAX_EVENT_LOOP_COUNT = 4;
+
+    private final DefaultCredentialsProvider credentials = DefaultCredentialsProvider.builder()
+            .asyncCredentialUpdateEnabled(true)
+            .build();
+    private final EventLoopGroup eventLoops = EventLoops.create(
+            "store", Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()));
     private final List<S3ObjectStore> buckets;
     private final ObjectStore store;
 
-    private S3Stores(List<S3ObjectStore> buckets, Environment environment) {
-        this.buckets = buckets;
-        this.store =
-                buckets.size() == 1 ? buckets.getFirst() : new StripedObjectStore(buckets, environment.scheduler());
+    private S3Stores(List<StoreUri> uris, Environment environment, ByteBufAllocator allocator, String clientName) {
+        buckets = uris.stream()
+                .map(uri -> {
+                    BucketEndpoint endpoint = BucketEndpoint.resolve(uri);
+                    var transport =
+                            new HttpTransport(endpoint.url(), STALL_TIMEOUT, environment, eventLoops, allocator);
+                    var signer = new RequestSigner(endpoint, credentials);
+                    return new S3ObjectStore(uri, endpoint.url(), signer, transport, environment.clock(), clientName);
+                })
+                .toList();
+        store = buckets.size() == 1 ? buckets.getFirst() : new StripedObjectStore(buckets, environment.scheduler());
     }
 
     /**
@@ -25,11 +51,7 @@ public final class S3Stores implements AutoCloseable {
      */
     public static S3Stores open(
             List<StoreUri> uris, Environment environment, ByteBufAllocator allocator, String clientName) {
-        return new S3Stores(
-                uris.stream()
-                        .map(uri -> new S3ObjectStore(uri, environment.clock(), allocator, clientName))
-                        .toList(),
-                environment);
+        return new S3Stores(uris, environment, allocator, clientName);
     }
 
     /** Returns the store that spreads keys over all buckets. */
@@ -45,5 +67,7 @@ public final class S3Stores implements AutoCloseable {
     @Override
     public void close() {
         buckets.forEach(S3ObjectStore::close);
+        var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        credentials.close();
     }
 }

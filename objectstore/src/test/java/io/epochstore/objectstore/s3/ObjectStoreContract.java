@@ -18,7 +18,6 @@ import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,9 +50,7 @@ abstract class ObjectStoreContract {
                 .map(uri -> new StoreUri(uri.bucket(), uri.prefix() + prefix, uri.endpoint(), uri.region()))
                 .toList());
         store = stores.getStore();
-        // MinIO closes a connection after status 412, and the SDK finds each such connection by a failed attempt.
-        retryingStore = new RetryingObjectStore(
-                store, environment, new RetryPolicy(24, Duration.ofMillis(10), Duration.ofMillis(100)));
+        retryingStore = new RetryingObjectStore(store, environment, RetryPolicy.BOUNDED);
     }
 
     @AfterEach

@@ -1,0 +1,144 @@
+package io.epochstore.objectstore.http;
+
+import io.epochstore.runtime.Clock;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.EOFException;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** One connection, which carries one exchange at a time. The exchange is confined to the channel's event loop. */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    /** Shorter than servers' idle timeouts, so that a request seldom meets a connection that is being closed. */
+    private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(15);
+    /** Bounds how long requests keep going to an address that DNS no longer returns. */
+    private static final Duration MAX_AGE = Duration.ofMinutes(2);
+
+    private final Channel channel;
+    private final Clock clock;
+    private final Duration stallTimeout;
+    private final long connectedNanos;
+    private final AtomicBoolean idle = new AtomicBoolean();
+    private volatile long lastProgressNanos;
+    private @Nullable Exchange exchange;
+
+    HttpConnection(Channel channel, Clock clock, Duration stallTimeout) {
+        this.channel = channel;
+        this.clock = clock;
+        this.stallTimeout = stallTimeout;
+        this.connectedNanos = clock.nanoTime();
+        this.lastProgressNanos = connectedNanos;
+    }
+
+    /** Starts an exchange. The caller keeps its reference to {@code body} until the result completes. */
+    CompletableFuture<FullHttpResponse> send(HttpRequest request, ByteBuf body) {
+        var response = new CompletableFuture<FullHttpResponse>();
+        recordProgress();
+        channel.eventLoop().execute(() -> {
+            var writer = new RequestWriter(channel, body, this::recordProgress);
+            exchange = new Exchange(writer, new ResponseAssembler(channel.alloc()), response);
+            if (channel.isActive()) {
+                writer.start(request);
+            } else {
+                fail(new EOFException("the connection closed before the request"));
+            }
+        });
+        return response;
+    }
+
+    /** Takes an idle connection, and returns false if it can no longer be used. */
+    boolean tryAcquire() {
+        return idle.compareAndSet(true, false) && channel.isActive();
+    }
+
+    /** Ends the caller's use, and returns whether the connection may be used again. */
+    boolean tryMarkIdle() {
+        if (!channel.isActive() || clock.nanoTime() - connectedNanos > MAX_AGE.toNanos()) {
+            close();
+            return false;
+        }
+        idle.set(true);
+        return true;
+    }
+
+    /** Closes the connection if it has been idle or stalled for too long. */
+    void checkTimeouts() {
+        if (isSilentFor(MAX_IDLE_TIME) && idle.compareAndSet(true, false)) {
+            close();
+        } else if (!idle.get() && isSilentFor(stallTimeout)) {
+            channel.eventLoop().execute(() -> {
+                if (exchange != null && isSilentFor(stallTimeout)) {
+                    fail(new SocketTimeoutException("no progress for " + stallTimeout.toMillis() + " ms"));
+                }
+            });
+        }
+    }
+
+    void close() {
+        var _ = channel.close();
+    }
+
+    /** Returns the memory into which the next socket read may go directly, if any. */
+    @Nullable
+    ByteBuf lendReceiveBuffer() {
+        return exchange == null ? null : exchange.assembler().lendUnfilledBody();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws ProtocolException {
+        Exchange current = exchange;
+        if (current == null) {
+            throw new ProtocolException("response without a request");
+        }
+        recordProgress();
+        FullHttpResponse response = current.assembler().add(message);
+        if (response != null) {
+            exchange = null;
+            if (!current.writer().isComplete() || !HttpUtil.isKeepAlive(response)) {
+                close();
+            }
+            current.response().complete(response);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        fail(new EOFException("the connection closed before the end of the response"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    private void fail(Throwable cause) {
+        Exchange current = exchange;
+        exchange = null;
+        close();
+        if (current != null) {
+            current.assembler().discard();
+            current.response().completeExceptionally(cause);
+        }
+    }
+
+    private void recordProgress() {
+        lastProgressNanos = clock.nanoTime();
+    }
+
+    private boolean isSilentFor(Duration duration) {
+        return clock.nanoTime() - lastProgressNanos > duration.toNanos();
+    }
+
+    private record Exchange(
+            RequestWriter writer, ResponseAssembler assembler, CompletableFuture<FullHttpResponse> response) {}
+}

@@ -1,0 +1,183 @@
+package io.epochstore.objectstore.http;
+
+import io.epochstore.runtime.Environment;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to one HTTP origin. Thread-safe.
+ *
+ * <p>Each request has a connection to itself, so callers bound the connection count by their own concurrency. TLS uses
+ * the JVM's trust store and verifies the host name.
+ */
+public final class HttpTransport implements AutoCloseable {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+    /** One periodic check of all connections costs less than a timer for each request. */
+    private static final int TIMEOUT_CHECKS_PER_STALL_TIMEOUT = 5;
+
+    private final String host;
+    private final int port;
+    private final @Nullable SslContext sslContext;
+    private final Duration stallTimeout;
+    private final Environment environment;
+    private final Bootstrap bootstrap;
+    private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
+    /** Most recently used first, so that surplus connections become idle and close. */
+    private final Deque<HttpConnection> idleConnections = new ConcurrentLinkedDeque<>();
+
+    private final Future<?> timeoutChecker;
+    private volatile boolean closed;
+
+    /**
+     * Creates a transport without connecting.
+     *
+     * @param eventLoops from {@link EventLoops#create}; the caller shuts them down
+     * @param stallTimeout fails a request that sends and receives nothing for this long
+     */
+    public HttpTransport(
+            URI origin,
+            Duration stallTimeout,
+            Environment environment,
+            EventLoopGroup eventLoops,
+            ByteBufAllocator allocator) {
+        boolean secure = origin.getScheme().equals("https");
+        this.host = origin.getHost();
+        this.port = origin.getPort() >= 0 ? origin.getPort() : secure ? 443 : 80;
+        this.sslContext = secure ? createSslContext() : null;
+        this.stallTimeout = stallTimeout;
+        this.environment = environment;
+        this.bootstrap = new Bootstrap()
+                .group(eventLoops)
+                .channel(EventLoops.getSocketChannelType())
+                .option(ChannelOption.ALLOCATOR, allocator)
+                // A server may answer and close before it has read the body. That answer must still be read.
+                .option(ChannelOption.AUTO_CLOSE, false)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis());
+        long intervalNanos = stallTimeout.toNanos() / TIMEOUT_CHECKS_PER_STALL_TIMEOUT;
+        this.timeoutChecker = eventLoops.scheduleWithFixedDelay(
+                () -> connections.forEach(HttpConnection::checkTimeouts),
+                intervalNanos,
+                intervalNanos,
+                TimeUnit.NANOSECONDS);
+    }
+
+    /**
+     * Sends one request and blocks until its whole response has arrived. The caller releases the response.
+     *
+     * @param body borrowed; its indexes are not changed
+     */
+    public FullHttpResponse send(HttpRequest request, ByteBuf body) throws IOException {
+        try {
+            HttpConnection connection = acquireConnection();
+            FullHttpResponse response = connection.send(request, body).join();
+            if (body.isReadable() && response.status().code() >= 300) {
+                // A server that refuses an upload may close the connection without announcing it.
+                connection.close();
+            } else if (connection.tryMarkIdle()) {
+                idleConnections.addFirst(connection);
+            }
+            return response;
+        } catch (CompletionException failure) {
+            throw new IOException(String.valueOf(failure.getCause()), failure);
+        } catch (RejectedExecutionException failure) {
+            throw new IOException("the event loops are shut down", failure);
+        }
+    }
+
+    /** Closes all connections, which fails the requests in flight. */
+    @Override
+    public void close() {
+        closed = true;
+        timeoutChecker.cancel(false);
+        connections.forEach(HttpConnection::close);
+    }
+
+    private HttpConnection acquireConnection() throws IOException {
+        if (closed) {
+            throw new IOException("the transport is closed");
+        }
+        for (HttpConnection connection; (connection = idleConnections.pollFirst()) != null; ) {
+            if (connection.tryAcquire()) {
+                return connection;
+            }
+        }
+        return connect();
+    }
+
+    private HttpConnection connect() throws IOException {
+        // Resolved here, since resolution blocks. A random address spreads the load and avoids a failed one on retry.
+        InetAddress[] addresses = InetAddress.getAllByName(host);
+        ChannelFuture connected = bootstrap
+                .clone()
+                .handler(new PipelineInitializer())
+                .connect(addresses[environment.random().nextInt(addresses.length)], port)
+                .awaitUninterruptibly();
+        if (!connected.isSuccess()) {
+            throw new IOException(
+                    "cannot connect to " + host + ":" + port + ": "
+                            + connected.cause().getMessage(),
+                    connected.cause());
+        }
+        var connection = new HttpConnection(connected.channel(), environment.clock(), stallTimeout);
+        connected.channel().pipeline().addLast(connection);
+        connections.add(connection);
+        var _ = connected.channel().closeFuture().addListener(_ -> {
+            connections.remove(connection);
+            idleConnections.removeLastOccurrence(connection);
+        });
+        return connection;
+    }
+
+    private static SslContext createSslContext() {
+        try {
+            return SslContextBuilder.forClient()
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .build();
+        } catch (SSLException failure) {
+            throw new UncheckedIOException("cannot initialize TLS", failure);
+        }
+    }
+
+    private final class PipelineInitializer extends ChannelInitializer<Channel> {
+        @Override
+        protected void initChannel(Channel channel) {
+            if (sslContext != null) {
+                channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), host, port));
+            } else {
+                channel.config().setRecvByteBufAllocator(new InPlaceReceiveAllocator(channel.pipeline()));
+            }
+            channel.pipeline()
+                    .addLast(new HttpClientCodec(
+                            new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE),
+                            HttpClientCodec.DEFAULT_PARSE_HTTP_AFTER_CONNECT_REQUEST,
+                            HttpClientCodec.DEFAULT_FAIL_ON_MISSING_RESPONSE));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.epochstore.objectstore.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.ListPage;
+import io.epochstore.objectstore.ObjectContent;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
+
+/** Decodes S3's responses. A response that is malformed or does not match its request is an {@link IOException}. */
+final class S3Responses {
+    private S3Responses() {}
+
+    /** Returns the body of a GET response, with its own reference. */
+    static ObjectContent decodeContent(FullHttpResponse response, ByteRange range) throws IOException {
+        int length = response.content().readableBytes();
+        String contentRange = response.headers().get(HttpHeaderNames.CONTENT_RANGE);
+        long objectSize =
+                contentRange == null ? length : parseNumber(contentRange.substring(contentRange.indexOf('/') + 1));
+        long startOffset = range.getStartOffset(objectSize);
+        if (length != range.getEndOffset(objectSize) - startOffset
+                || (contentRange != null && !contentRange.startsWith("bytes " + startOffset + "-"))) {
+            throw new ProtocolException(
+                    "response to " + range + " has " + length + " bytes and Content-Range " + contentRange);
+        }
+        return new ObjectContent(response.content().retain(), objectSize);
+    }
+
+    static DeleteResult decodeDeleteResult(FullHttpResponse response, String prefix, List<String> keys)
+            throws IOException {
+        Set<String> deletedKeys = new LinkedHashSet<>(keys);
+        List<DeleteResult.Failure> failures = new ArrayList<>();
+        for (S3Xml error : S3Xml.parse(response.content(), "DeleteResult").getChildren("Error")) {
+            String key = removePrefix(error.getText("Key"), prefix);
+            if (!keys.contains(key)) {
+                throw new ProtocolException("response names key " + key + ", which was not requested");
+            }
+            deletedKeys.remove(key);
+            String code = error.getText("Code");
+            failures.add(new DeleteResult.Failure(
+                    key,
+                    S3Protocol.classifyError(response.status().code(), code),
+                    code + ": " + error.getText("Message")));
+        }
+        return new DeleteResult(List.copyOf(deletedKeys), failures);
+    }
+
+    static ListPage decodeListPage(FullHttpResponse response, String prefix) throws IOException {
+        S3Xml result = S3Xml.parse(response.content(), "ListBucketResult");
+        boolean isUrlEncoded = result.getText("EncodingType").equals("url");
+        List<ListPage.Entry> entries = new ArrayList<>();
+        for (S3Xml object : result.getChildren("Contents")) {
+            String key = isUrlEncoded ? SdkHttpUtils.urlDecode(object.getText("Key")) : object.getText("Key");
+            entries.add(new ListPage.Entry(removePrefix(key, prefix), parseNumber(object.getText("Size"))));
+        }
+        if (!result.getText("IsTruncated").equals("true")) {
+            return new ListPage(entries, null);
+        }
+        String cursor = result.getText("NextContinuationToken");
+        if (cursor.isEmpty()) {
+            throw new ProtocolException("truncated listing has no NextContinuationToken");
+        }
+        return new ListPage(entries, cursor);
+    }
+
+    /** Returns the Error element, which is empty if a proxy or load balancer answered in another format. */
+    static S3Xml decodeError(FullHttpResponse response) {
+        try {
+            return S3Xml.parse(response.content(), "Error");
+        } catch (IOException _) {
+            return new S3Xml("Error", "", List.of());
+        }
+    }
+
+    /** Returns whether the key is absent. Owners probe absent keys all the time, so this avoids the XML parser. */
+    static boolean isNoSuchKey(FullHttpResponse response) {
+        return response.status().code() == 404
+                && response.content().toString(UTF_8).contains("<Code>NoSuchKey</Code>");
+    }
+
+    private static String removePrefix(String key, String prefix) throws ProtocolException {
+        if (!key.startsWith(prefix)) {
+            throw new ProtocolException("response names key " + key + ", which is outside prefix " + prefix);
+        }
+        return key.substring(prefix.length());
+    }
+
+    private static long parseNumber(String text) throws ProtocolException {
+        Long number = Longs.tryParse(text);
+        if (number == null) {
+            throw new ProtocolException("response has '" + text + "' in place of a size");
+        }
+        return number;
+    }
+}

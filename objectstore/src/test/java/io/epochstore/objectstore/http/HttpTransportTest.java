@@ -1,0 +1,176 @@
+package io.epochstore.objectstore.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpTransportTest {
+    private static final String PASSWORD = "password";
+    private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+
+    private final EventLoopGroup eventLoops = EventLoops.create("test", 1);
+    private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
+    private final Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
+    private HttpServer server;
+    private HttpTransport transport;
+
+    @TempDir
+    private Path directory;
+
+    @AfterEach
+    void stopAndCheckForLeaks() {
+        transport.close();
+        var _ = eventLoops.shutdownGracefully(50, 10_000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+        if (server != null) {
+            server.stop(0);
+        }
+        System.clearProperty("javax.net.ssl.trustStore");
+        System.clearProperty("javax.net.ssl.trustStorePassword");
+        assertThat(allocator.metric().usedDirectMemory()).as("unreleased bytes").isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/fixed", "/chunked"})
+    void transfersBodiesOnOneConnection(String path) throws IOException {
+        startEchoServer(HttpServer.create());
+        connect("http://127.0.0.1:" + server.getAddress().getPort(), LONG_TIMEOUT);
+        for (int length : new int[] {1, 16_384, 2 << 20, 9_000_001}) {
+            assertEcho(path, length);
+        }
+        assertThat(clientPorts).hasSize(1);
+    }
+
+    @Test
+    void transfersBodiesOverTls() throws Exception {
+        trustCertificate(startTlsServer());
+        connect("https://localhost:" + server.getAddress().getPort(), LONG_TIMEOUT);
+        assertEcho("/fixed", 9_000_001);
+    }
+
+    @Test
+    void refusesCertificateOfAnotherHost() throws Exception {
+        trustCertificate(startTlsServer());
+        connect("https://127.0.0.1:" + server.getAddress().getPort(), LONG_TIMEOUT);
+        assertThatIOException().isThrownBy(() -> assertEcho("/fixed", 1)).withMessageContaining("subject alternative");
+    }
+
+    @Test
+    void refusesUntrustedCertificate() throws Exception {
+        startTlsServer();
+        connect("https://localhost:" + server.getAddress().getPort(), LONG_TIMEOUT);
+        assertThatIOException().isThrownBy(() -> assertEcho("/fixed", 1)).withMessageContaining("PKIX");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 50_000_000})
+    void stalledRequestTimesOut(int length) throws IOException {
+        try (var silentServer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            connect("http://127.0.0.1:" + silentServer.getLocalPort(), Duration.ofMillis(100));
+            assertThatIOException()
+                    .isThrownBy(() -> assertEcho("/fixed", length))
+                    .withMessageContaining("no progress");
+        }
+    }
+
+    private void connect(String origin, Duration stallTimeout) {
+        transport =
+                new HttpTransport(URI.create(origin), stallTimeout, SystemEnvironment.create(), eventLoops, allocator);
+    }
+
+    private void assertEcho(String path, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        new Random(length).nextBytes(bytes);
+        var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, path);
+        HttpUtil.setContentLength(request, length);
+        ByteBuf body = allocator.buffer(length).writeBytes(bytes);
+        try {
+            FullHttpResponse response = transport.send(request, body);
+            assertThat(ByteBufUtil.getBytes(response.content())).isEqualTo(bytes);
+            response.release();
+        } finally {
+            body.release();
+        }
+    }
+
+    private void startEchoServer(HttpServer unboundServer) throws IOException {
+        server = unboundServer;
+        server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                clientPorts.add(exchange.getRemoteAddress().getPort());
+                byte[] bytes = exchange.getRequestBody().readAllBytes();
+                exchange.sendResponseHeaders(
+                        200, exchange.getRequestURI().getPath().equals("/chunked") ? 0 : bytes.length);
+                exchange.getResponseBody().write(bytes);
+            }
+        });
+        server.start();
+    }
+
+    /** Starts a server with a new self-signed certificate for localhost, and returns its key store. */
+    private Path startTlsServer() throws Exception {
+        Path keyStore = directory.resolve("server.p12");
+        String keytool =
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+        Process process = new ProcessBuilder(
+                        keytool,
+                        "-genkeypair",
+                        "-keyalg",
+                        "EC",
+                        "-dname",
+                        "CN=localhost",
+                        "-ext",
+                        "san=dns:localhost",
+                        "-keystore",
+                        keyStore.toString(),
+                        "-storepass",
+                        PASSWORD)
+                .start();
+        assertThat(process.waitFor()).isZero();
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(KeyStore.getInstance(keyStore.toFile(), PASSWORD.toCharArray()), PASSWORD.toCharArray());
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), null, null);
+        HttpsServer tlsServer = HttpsServer.create();
+        tlsServer.setHttpsConfigurator(new HttpsConfigurator(context));
+        startEchoServer(tlsServer);
+        return keyStore;
+    }
+
+    private static void trustCertificate(Path keyStore) {
+        System.setProperty("javax.net.ssl.trustStore", keyStore.toString());
+        System.setProperty("javax.net.ssl.trustStorePassword", PASSWORD);
+    }
+}
