@@ -27,6 +27,7 @@
     <module>server</module>
     <module>emulator</module>
     <module>harness</module>
+    <module>verifier</module>
     <module>cli</module>
   </modules>
 
@@ -126,6 +127,11 @@
       <dependency>
         <groupId>io.epochstore</groupId>
         <artifactId>epochstore-harness</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstore</groupId>
+        <artifactId>epochstore-verifier</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -31,6 +31,10 @@
       <artifactId>epochstore-harness</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-verifier</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             DevCommand.class,
             DemoCommand.class,
             BenchCommand.class,
+            VerifyCommands.class,
             SegmentCommands.class,
             ContainerCommands.class,
             ClusterCommands.class,

@@ -57,7 +57,8 @@ class ArchitectureTest {
                     client      | runtime objectstore simulator core server emulator harness cli
                     emulator    | runtime objectstore simulator core protocol client server harness cli
                     server      | simulator client emulator harness cli
-                    harness     | simulator server cli
+                    harness     | simulator server verifier cli
+                    verifier    | simulator core server cli harness.load harness.trace harness.verify harness.fault
                     """)
     void moduleAvoidsForbiddenDependencies(String module, String forbiddenPackages) {
         noClasses()

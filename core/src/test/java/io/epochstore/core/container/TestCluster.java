@@ -43,7 +43,7 @@ final class TestCluster {
     final SimulatedObjectStore store;
     private final Environment environment;
     private final ContainerConfig config;
-    private final TrackingAllocator allocator = new TrackingAllocator();
+    final TrackingAllocator allocator = new TrackingAllocator();
     private final Map<String, ContainerRuntime> nodes = new LinkedHashMap<>();
     private final List<Container> containers = new ArrayList<>();
 

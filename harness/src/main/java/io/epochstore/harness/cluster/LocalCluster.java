@@ -30,6 +30,7 @@ public final class LocalCluster implements AutoCloseable {
     private final @Nullable ChildProcess emulator;
     private final String storeUri;
     private final List<LocalNode> nodes;
+    private volatile String nodeStoreUri;
 
     private LocalCluster(ClusterSpec spec, ProcessLauncher launcher, CoreAllocation cores) {
         this.spec = spec;
@@ -54,6 +55,7 @@ public final class LocalCluster implements AutoCloseable {
                         "--containers",
                         Integer.toString(spec.containerCount())))
                 .awaitSuccess();
+        nodeStoreUri = storeUri;
         Partition partition = new Partition();
         nodes = IntStream.range(0, spec.nodeCount())
                 .mapToObj(index -> createNode(index, partition))
@@ -117,6 +119,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the value of the nodes' {@code --store} option. */
     public String getStoreUri() {
         return storeUri;
+    }
+
+    /** Makes the nodes that start from now on reach the same store through {@code uri}, such as that of a proxy. */
+    public void setNodeStoreUri(String uri) {
+        nodeStoreUri = uri;
     }
 
     /** Returns the emulator's {@code host:port}, or empty if the store is external. */
@@ -188,7 +195,7 @@ public final class LocalCluster implements AutoCloseable {
                         id,
                         ProcessLauncher.NODE_OPTIONS,
                         cores.getNodeCores(index),
-                        Stream.concat(Stream.of("node", "--store", storeUri), options.stream())
+                        Stream.concat(Stream.of("node", "--store", nodeStoreUri), options.stream())
                                 .toList()),
                 zooKeeper::getAddress,
                 spec.partitionable() ? new NodeProxies(partition, index) : null);

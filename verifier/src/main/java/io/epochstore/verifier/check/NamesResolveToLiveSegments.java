@@ -1,0 +1,39 @@
+package io.epochstore.verifier.check;
+
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.verifier.history.Call;
+import io.epochstore.verifier.history.Request;
+import io.epochstore.verifier.history.Result;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** While a segment exists, its name resolves to it, cannot be created again, and is in every listing. */
+final class NamesResolveToLiveSegments implements Guarantee {
+    @Override
+    public void checkHistory(RecordedHistory history, Consumer<String> violations) {
+        Map<Request, List<Call>> callsByRequest = history.calls().stream().collect(Collectors.groupingBy(Call::request));
+        for (SegmentHistory segment : history.segments()) {
+            Call creation = segment.calls.stream().filter(call -> call.result() instanceof Result.Description).min(Comparator.comparingLong(Call::endMicros))
+                    .orElseThrow(() -> new IllegalArgumentException("the history never describes segment " + segment.segmentId));
+            String name = ((Result.Description) creation.result()).name();
+            long deletionMicros = segment.findEarliestEffectMicros(Request.Delete.class);
+            Stream.of(new Request.Create(name), new Request.Lookup(name), new Request.ListSegments())
+                    .flatMap(request -> callsByRequest.getOrDefault(request, List.of()).stream())
+                    .filter(call -> call.startMicros() > creation.endMicros() && call.endMicros() < deletionMicros)
+                    .filter(call -> omitsSegment(call, segment.segmentId))
+                    .forEach(call -> violations.accept("segment %s existed throughout %s".formatted(segment.segmentId, call)));
+        }
+    }
+
+    private static boolean omitsSegment(Call call, long segmentId) {
+        return switch (call.result()) {
+            case Result.Description description -> description.segmentId() != segmentId;
+            case Result.SegmentIds listing -> !listing.segmentIds().contains(segmentId);
+            default -> call.wasRefusedWith(ErrorReason.SEGMENT_NOT_FOUND);
+        };
+    }
+}

@@ -1,0 +1,20 @@
+package io.epochstore.verifier.history;
+
+/** The faults that scenarios inject. */
+public enum FaultKind {
+    KILL,
+    RESTART,
+    PAUSE,
+    PARTITION,
+    MOVE,
+    ZOOKEEPER_OUTAGE,
+    ZOOKEEPER_DATA_LOSS,
+    STORE_ERRORS,
+    STORE_LOST_RESPONSES,
+    STORE_UNREACHABLE,
+    STORE_LATE_WRITES,
+    STORE_SHORT_READS,
+    STORE_CORRUPT_READS,
+    /** A pause during which the node loses all containers. It owns none until it is restarted for the read-back. */
+    ZOMBIE_PAUSE
+}

@@ -1,0 +1,113 @@
+package io.epochstore.verifier.scenario;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.client.ClientConfig;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.harness.cluster.ClusterSpec;
+import io.epochstore.harness.cluster.LocalCluster;
+import io.epochstore.harness.cluster.StoreSpec;
+import io.epochstore.harness.task.Tasks;
+import io.epochstore.objectstore.ListPage;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.SystemEnvironment;
+import io.epochstore.verifier.history.Call;
+import io.epochstore.verifier.history.HistoryFile;
+import io.epochstore.verifier.history.Request;
+import io.epochstore.verifier.history.Result;
+import io.epochstore.verifier.recorder.FinalReader;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+
+/** A local cluster with the steps that the recorded scenarios share. */
+final class ScenarioCluster implements AutoCloseable {
+    static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
+    static final StoreSpec EMULATOR = new StoreSpec.Emulated("s3-standard", false);
+    private static final int NODE_COUNT = 3;
+
+    final LocalCluster processes;
+    final Path historyPath;
+    private final S3Stores stores;
+    private final ObjectStore store;
+
+    /** Starts the store and ZooKeeper, but no node. */
+    ScenarioCluster(Path directory, StoreSpec storeSpec, int containerCount) {
+        historyPath = directory.resolve("history.jsonl");
+        processes = LocalCluster.startWithoutNodes(new ClusterSpec(directory, storeSpec, NODE_COUNT, containerCount, 0, 0, true));
+        if (storeSpec instanceof StoreSpec.Emulated) {
+            System.setProperty("aws.accessKeyId", LocalCluster.EMULATOR_CREDENTIAL);
+            System.setProperty("aws.secretAccessKey", LocalCluster.EMULATOR_CREDENTIAL);
+        }
+        Environment environment = SystemEnvironment.create();
+        stores = S3Stores.open(StoreUri.parseList(processes.getStoreUri()), environment, ByteBufAllocator.DEFAULT, "verifier");
+        store = new RetryingObjectStore(stores.getStore(), environment, RetryPolicy.BOUNDED);
+    }
+
+    /** Starts the nodes, and returns a client once every container serves. */
+    EpochstoreClient startNodes() {
+        // Nodes on a store that is in use would fence its owners, and the scenario ends by deleting all segments.
+        checkArgument(listKeys().stream().noneMatch(key -> key.contains("/epoch/")), "store %s is already in use", processes.getStoreUri());
+        processes.startNodes();
+        EpochstoreClient client = connectClient();
+        // The listing waits for every container.
+        checkState(client.listSegments("").findAny().isEmpty(), "a new cluster has segments");
+        return client;
+    }
+
+    List<String> listKeys() {
+        List<String> keys = new ArrayList<>();
+        String cursor = null;
+        do {
+            ListPage page = store.list("", cursor);
+            page.objects().forEach(object -> keys.add(object.key()));
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return keys;
+    }
+
+    /** Kills all nodes, erases ZooKeeper, and reads every segment through new processes. */
+    void readFromFreshNodes() throws IOException, InterruptedException, ExecutionException {
+        processes.killNodes();
+        processes.getZooKeeper().restartEmpty();
+        processes.startNodes();
+        FinalReader.readSegments(processes.getNodeAddresses(), historyPath);
+    }
+
+    /** Deletes all segments, runs collection and the audit ahead of their schedule, and records the remaining keys. */
+    void deleteSegmentsAndListKeys() throws IOException, InterruptedException, ExecutionException {
+        try (EpochstoreClient client = connectClient();
+                HistoryFile history = HistoryFile.openForAppend(historyPath)) {
+            Tasks.runForEach(client.listSegments("").toList(), 32, segment -> client.deleteSegment(segment.segmentId()).get());
+            Tasks.runForEach(IntStream.range(0, client.getContainerCount()).boxed().toList(), 32, containerId -> {
+                client.getAdmin().collectContainer(containerId).get();
+                client.getAdmin().auditContainer(containerId, 0).get();
+            });
+            history.addCall(Call.SCENARIO_CLIENT, history.getTimeMicros(), Call.NO_SEGMENT, new Request.ListObjects(), new Result.Keys(listKeys()));
+        }
+    }
+
+    /** Kills all processes, and throws if one had exited by itself. */
+    @Override
+    public void close() {
+        List<String> exits = processes.describeUnexpectedExits();
+        stores.close();
+        processes.close();
+        checkState(exits.isEmpty(), "unexpected process exits: %s", exits);
+    }
+
+    private EpochstoreClient connectClient() {
+        return EpochstoreClient.connect(new ClientConfig(processes.getNodeAddresses()).setMaintenanceTimeout(STEP_TIMEOUT));
+    }
+}

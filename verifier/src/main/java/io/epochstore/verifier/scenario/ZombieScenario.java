@@ -1,0 +1,175 @@
+package io.epochstore.verifier.scenario;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Stopwatch;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.SegmentInfo;
+import io.epochstore.harness.cluster.LocalNode;
+import io.epochstore.harness.cluster.StoreSpec;
+import io.epochstore.harness.task.Tasks;
+import io.epochstore.objectstore.s3.StoreUri;
+import io.epochstore.verifier.history.Call;
+import io.epochstore.verifier.history.FaultKind;
+import io.epochstore.verifier.history.HistoryFile;
+import io.epochstore.verifier.history.Request;
+import io.epochstore.verifier.history.Result;
+import io.epochstore.verifier.recorder.Recorder;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pauses an owner during log, checkpoint and compaction uploads, moves its container twice, and lets it finish the
+ * uploads after the successors have collected. A step that does not happen fails the run, so it cannot pass vacuously.
+ */
+public final class ZombieScenario {
+    private static final int CONTAINER_ID = 0;
+    private static final int SEGMENT_COUNT = 6;
+    private static final Duration MIN_PAUSE = Duration.ofSeconds(30);
+    /** A checkpoint writes no segment chunk for a shorter segment, so such a chunk comes from compaction. */
+    private static final long CHECKPOINT_SEGMENT_CHUNK_BYTES = 8_000_000;
+
+    private final ScenarioCluster cluster;
+    private final UploadProxy proxy;
+    private final EpochstoreClient client;
+    private final HistoryFile history;
+    private final Consumer<String> progress;
+
+    private ZombieScenario(ScenarioCluster cluster, UploadProxy proxy, EpochstoreClient client, HistoryFile history, Consumer<String> progress) {
+        this.cluster = cluster;
+        this.proxy = proxy;
+        this.client = client;
+        this.history = history;
+        this.progress = progress;
+    }
+
+    /**
+     * Runs the scenario with its files in {@code directory}, and returns the path of the history.
+     *
+     * @param storeUri an empty location with an HTTP endpoint, or null for the emulator
+     */
+    public static Path recordHistory(Path directory, long seed, @Nullable String storeUri, Consumer<String> progress) throws IOException, InterruptedException, ExecutionException {
+        if (storeUri != null) {
+            parseEndpoint(storeUri);
+        }
+        try (var cluster = new ScenarioCluster(directory, storeUri == null ? ScenarioCluster.EMULATOR : new StoreSpec.External(storeUri), 1)) {
+            String directUri = cluster.processes.getStoreUri();
+            URI endpoint = parseEndpoint(directUri);
+            try (var proxy = new UploadProxy(endpoint)) {
+                cluster.processes.setNodeStoreUri(directUri.replace(endpoint.toString(), proxy.getEndpoint()));
+                try (HistoryFile history = HistoryFile.create(cluster.historyPath);
+                        EpochstoreClient client = cluster.startNodes()) {
+                    var scenario = new ZombieScenario(cluster, proxy, client, history, progress);
+                    Recorder.recordDuring(cluster.processes.getNodeAddresses(), history, seed, SEGMENT_COUNT, scenario::runSteps);
+                }
+                cluster.readFromFreshNodes();
+                cluster.deleteSegmentsAndListKeys();
+            }
+            return cluster.historyPath;
+        }
+    }
+
+    private static URI parseEndpoint(String storeUri) {
+        URI endpoint = StoreUri.parse(storeUri).endpoint();
+        if (endpoint == null || !endpoint.getScheme().equals("http") || endpoint.getPort() < 0) {
+            throw new IllegalArgumentException("store %s has no endpoint=http://HOST:PORT".formatted(storeUri));
+        }
+        return endpoint;
+    }
+
+    private void runSteps() throws InterruptedException, ExecutionException {
+        awaitStep("the first appends", () -> getMaxSegmentLength() > 500_000);
+        LocalNode zombie = findOwner();
+        stallUploads(zombie);
+        zombie.pause();
+        long startMicros = history.getTimeMicros();
+        Stopwatch pause = Stopwatch.createStarted();
+        try {
+            moveContainerTwice(zombie);
+            progress.accept("moved twice and collected after " + pause);
+            Thread.sleep(MIN_PAUSE.minus(pause.elapsed()));
+            history.addCall(Call.SCENARIO_CLIENT, startMicros, Call.NO_SEGMENT, new Request.InjectFault(FaultKind.ZOMBIE_PAUSE, zombie.getAddress()), new Result.Done());
+        } finally {
+            proxy.releaseUploads();
+            zombie.resume();
+        }
+        progress.accept("resumed %s after %s".formatted(zombie.getId(), pause));
+        awaitDeletion(awaitCreatedKeys());
+    }
+
+    /** The order matters: a compaction needs a checkpoint, and a checkpoint needs the log. */
+    @SuppressWarnings("FutureReturnValueIgnored") // These calls only trigger the uploads.
+    private void stallUploads(LocalNode owner) throws InterruptedException {
+        proxy.stallUploads(owner.getId(), "segment");
+        client.getAdmin().compactContainer(CONTAINER_ID);
+        awaitStalledUploads("segment", 1);
+        long length = getMaxSegmentLength();
+        checkState(length < CHECKPOINT_SEGMENT_CHUNK_BYTES, "segment length %s permits a segment chunk from a checkpoint", length);
+        proxy.stallUploads(owner.getId(), "pack");
+        awaitStep("an append for the checkpoint", () -> getMaxSegmentLength() > length);
+        client.getAdmin().collectContainer(CONTAINER_ID);
+        awaitStalledUploads("pack", 1);
+        proxy.stallUploads(owner.getId(), "log");
+        // The seal takes the first slot, so the others lie above it.
+        awaitStalledUploads("log", 3);
+    }
+
+    private void awaitStalledUploads(String kind, int count) throws InterruptedException {
+        awaitStep(count + " stalled " + kind + " uploads", () -> proxy.getStalledUploads().stream().filter(upload -> upload.kind().equals(kind)).count() >= count);
+    }
+
+    private void moveContainerTwice(LocalNode zombie) throws InterruptedException, ExecutionException {
+        awaitStep("the failover", () -> !findOwner().equals(zombie));
+        client.getAdmin().collectContainer(CONTAINER_ID).get();
+        List<LocalNode> targets = new ArrayList<>(cluster.processes.getNodes());
+        targets.removeAll(List.of(zombie, findOwner()));
+        client.getAdmin().moveContainer(CONTAINER_ID, targets.getFirst().getId()).get();
+        client.getAdmin().collectContainer(CONTAINER_ID).get();
+    }
+
+    private List<String> awaitCreatedKeys() throws InterruptedException {
+        List<String> keys = new ArrayList<>();
+        Set<String> kinds = new TreeSet<>();
+        for (UploadProxy.Upload upload : proxy.getStalledUploads()) {
+            awaitStep("the upload of " + upload.key(), upload.status()::isDone);
+            progress.accept("PUT %s was in flight and finished with status %s".formatted(upload.key(), upload.status().join()));
+            if (upload.status().join() == UploadProxy.CREATED_STATUS) {
+                keys.add(upload.key());
+                kinds.add(upload.kind());
+            }
+        }
+        checkState(kinds.equals(Set.of("log", "pack", "segment")), "the fenced owner created only %s chunks", kinds);
+        return keys;
+    }
+
+    /** Makes no administrative call, so only the scheduled audit can find the keys. */
+    private void awaitDeletion(List<String> keys) throws InterruptedException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        awaitStep("the deletion of " + keys, () -> Collections.disjoint(cluster.listKeys(), keys));
+        progress.accept("%s fenced chunks were deleted after %s".formatted(keys.size(), stopwatch));
+    }
+
+    private LocalNode findOwner() {
+        String nodeId = client.getAdmin().getTopology().join().getRoutes(CONTAINER_ID).getNodeId();
+        return cluster.processes.getNodes().stream().filter(node -> node.getId().equals(nodeId)).findAny().orElseThrow();
+    }
+
+    private long getMaxSegmentLength() {
+        return client.listSegments("").mapToLong(SegmentInfo::length).max().orElse(0);
+    }
+
+    private static void awaitStep(String description, BooleanSupplier condition) throws InterruptedException {
+        checkState(Tasks.waitUntil(ScenarioCluster.STEP_TIMEOUT, condition), "timeout while waiting for %s", description);
+    }
+}

@@ -1,0 +1,295 @@
+package io.epochstore.verifier.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.verifier.history.Call;
+import io.epochstore.verifier.history.FaultKind;
+import io.epochstore.verifier.history.Fragment;
+import io.epochstore.verifier.history.FragmentDecoder;
+import io.epochstore.verifier.history.HistoryFile;
+import io.epochstore.verifier.history.Payload;
+import io.epochstore.verifier.history.Request;
+import io.epochstore.verifier.history.Result;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each test breaks a correct history in one way, and expects the responsible guarantee to report it. */
+class CheckReportTest {
+    private static final long SEGMENT_ID = 7;
+    private static final UUID WRITER_ID = new UUID(0, 1);
+    private static final int LENGTH = 14;
+    private static final long SECOND_MICROS = 1_000_000;
+    private static final Result DONE = new Result.Done();
+    private static final Result UNKNOWN = new Result.Unknown("");
+    private static final List<String> PERMANENT_KEYS = List.of("c0/epoch/E2", "c0/epoch/E1", "c0/E1/log/O5", "c0/E1/journal/O2");
+
+    private final List<Call> calls = new ArrayList<>();
+    private long timeMicros;
+    private long openedMicros;
+
+    /** Payload {@code n} has 14 bytes and normally sequence {@code n}. Payloads 1 and 2 are acknowledged. */
+    @BeforeEach
+    void appendTwoPayloads() {
+        addCall(new Request.Create("a"), describeSegment(0, 0, false));
+        addCall(new Request.OpenWriter(WRITER_ID), new Result.Opened(0));
+        openedMicros = timeMicros;
+        addAppend(1, new Result.Offset(0));
+        addAppend(2, new Result.Offset(14));
+    }
+
+    @Test
+    void correctHistoryPassesAndSurvivesTheFileFormat(@TempDir Path directory) throws IOException {
+        addAppend(3, UNKNOWN);
+        addCall(new Request.GetInfo(), describeSegment(0, 28, false));
+        addCall(new Request.Read(0, 700), createData(0, 1, 2, 3));
+        addAppend(3, new Result.Offset(28));
+        addCall(new Request.Truncate(14), describeSegment(14, 42, false));
+        addCall(new Request.Read(0, 700), createRefusal(ErrorReason.OFFSET_TRUNCATED));
+        addReadBack(14, 42, 2, 3);
+        addListing(PERMANENT_KEYS);
+        assertThat(findViolations()).isEmpty();
+
+        Path path = directory.resolve("history.jsonl");
+        try (HistoryFile file = HistoryFile.create(path)) {
+            calls.forEach(call -> file.addCall(call.client(), call.startMicros(), call.segmentId(), call.request(), call.result()));
+        }
+        assertThat(HistoryFile.readCalls(path)).usingRecursiveFieldByFieldElementComparatorIgnoringFields("endMicros").isEqualTo(calls);
+    }
+
+    @Test
+    void concurrentReadMayMissAnAppend() {
+        long startMicros = timeMicros;
+        addAppend(3, new Result.Offset(28));
+        calls.add(new Call("other", startMicros, timeMicros + 1, SEGMENT_ID, new Request.GetInfo(), describeSegment(0, 28, false)));
+        addReadBack(0, 42, 1, 2, 3);
+        assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void detectsLostAppend() {
+        addReadBack(0, 14, 1);
+        assertViolates(AcknowledgedAppendsAreDurable.class, "lacks AppliedAppend");
+    }
+
+    @Test
+    void detectsLostSegmentAndUnreadableBytes() {
+        assertViolates(AcknowledgedAppendsAreDurable.class, "never deleted");
+        addReadBack(0, 28, 1);
+        assertViolates(AcknowledgedAppendsAreDurable.class, "returned 14 bytes");
+    }
+
+    @Test
+    void detectsEveryInvertedBit() {
+        byte[] bytes = new Payload(1, LENGTH).encodeBytes().concat(new Payload(2, LENGTH).encodeBytes()).toByteArray();
+        assertThat(decodeBytes(bytes)).isEqualTo(createData(0, 1, 2));
+        for (int bitIndex = 0; bitIndex < bytes.length * 8; bitIndex++) {
+            byte[] corrupt = bytes.clone();
+            corrupt[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+            addCall(new Request.Tail(0), decodeBytes(corrupt));
+            assertThat(findViolations()).containsKey(ReadsAreContiguous.class.getSimpleName());
+            calls.removeLast();
+        }
+    }
+
+    @Test
+    void detectsReadableBytesOfFencedEpoch() {
+        addAppend(3, UNKNOWN);
+        addCall(new Request.Tail(0), createData(0, 1, 3));
+        assertViolates(ReadsAreContiguous.class, "overlaps");
+    }
+
+    @Test
+    void detectsVisibleRefusedAppend() {
+        addAppend(3, new Result.NotApplied(""));
+        addCall(new Request.Tail(28), createData(28, 3));
+        assertViolates(ReadsAreContiguous.class, "refused or never sent");
+    }
+
+    @Test
+    void detectsPartialAppend() {
+        addCall(new Request.GetInfo(), describeSegment(0, 21, false));
+        assertViolates(ReadsAreContiguous.class, "length inside");
+    }
+
+    @Test
+    void detectsGap() {
+        addAppend(3, new Result.Offset(35));
+        assertViolates(ReadsAreContiguous.class, "exceeds");
+    }
+
+    @Test
+    void detectsStaleLengths() {
+        addCall(new Request.GetInfo(), describeSegment(0, 14, false));
+        addCall(new Request.Read(0, 700), createData(0, 1));
+        addCall(new Request.Read(28, 700), createRefusal(ErrorReason.OFFSET_OUT_OF_RANGE));
+        assertThat(findViolations().get(LengthsAreLinearizable.class.getSimpleName())).hasSize(3);
+    }
+
+    @Test
+    void detectsLengthBeforeItsAppendWasSent() {
+        addCall(new Request.GetInfo(), describeSegment(0, 42, false));
+        addAppend(3, new Result.Offset(28));
+        assertViolates(LengthsAreLinearizable.class, "at least 42");
+    }
+
+    @Test
+    void detectsResendAppliedTwice() {
+        addAppend(2, new Result.Offset(28));
+        assertViolates(AppendsApplyExactlyOnce.class, "expected sequence 3");
+    }
+
+    @Test
+    void detectsSkippedSequence() {
+        addAppend(4, new Result.Offset(28));
+        assertViolates(AppendsApplyExactlyOnce.class, "expected sequence 3");
+    }
+
+    @Test
+    void detectsIgnoredCondition() {
+        addCall(new Request.Append(WRITER_ID, openedMicros, 3, new Payload(3, LENGTH), 14), new Result.Offset(28));
+        assertViolates(AppendsApplyExactlyOnce.class, "expected offset");
+    }
+
+    @Test
+    void detectsStaleOpenAndAppendOfFencedGeneration() {
+        addCall(new Request.OpenWriter(WRITER_ID), new Result.Opened(1));
+        assertViolates(OpeningFencesEarlierWriters.class, "last sequence was at least 2");
+        assertViolates(OpeningFencesEarlierWriters.class, "got the acknowledgement");
+        assertViolates(OpeningFencesEarlierWriters.class, "only a fenced generation");
+    }
+
+    @Test
+    void detectsAppendAfterSeal() {
+        addCall(new Request.Seal(), describeSegment(0, 28, true));
+        addAppend(3, new Result.Offset(28));
+        assertViolates(SealsAndDeletionsAreFinal.class, "sealed flag");
+    }
+
+    @Test
+    void detectsSegmentAfterDeletion() {
+        addCall(new Request.Delete(), DONE);
+        addCall(new Request.Lookup("a"), describeSegment(0, 28, false));
+        assertViolates(SealsAndDeletionsAreFinal.class, "deleted flag");
+    }
+
+    @Test
+    void detectsWrongNameResolutions() {
+        addCall("other", Call.NO_SEGMENT, new Request.Lookup("a"), createRefusal(ErrorReason.SEGMENT_NOT_FOUND));
+        addCall("other", Call.NO_SEGMENT, new Request.ListSegments(), new Result.SegmentIds(List.of()));
+        addCall("other", 8, new Request.Create("a"), new Result.Description(8, "a", 0, 0, false));
+        assertThat(findViolations().get(NamesResolveToLiveSegments.class.getSimpleName())).hasSize(3);
+    }
+
+    @Test
+    void detectsRevertedTruncation() {
+        addCall(new Request.Truncate(14), describeSegment(14, 28, false));
+        addCall(new Request.Read(0, 700), createData(0, 1, 2));
+        assertViolates(TruncationIsExact.class, "start offset was at least 14");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, true", "60000, 0, true", "1000, 0, false", "0, 15, true", "0, 14, false"})
+    void detectsEarlyRetention(long maxAgeMillis, long maxSizeBytes, boolean expectedViolation) {
+        addCall(new Request.SetRetention(maxAgeMillis, maxSizeBytes), describeSegment(14, 28, false));
+        assertThat(findViolations().containsKey(TruncationIsExact.class.getSimpleName())).isEqualTo(expectedViolation);
+    }
+
+    @Test
+    void detectsTimeLookupThatSkipsAnAppend() {
+        addCall(new Request.FindOffset(0), new Result.Offset(28));
+        assertViolates(TimeLookupsSkipNothing.class, "skips");
+    }
+
+    @Test
+    void detectsAnswerOfFencedOwner() {
+        addCall(Call.SCENARIO_CLIENT, Call.NO_SEGMENT, new Request.InjectFault(FaultKind.ZOMBIE_PAUSE, "node"), DONE);
+        addCall(Call.RAW_CLIENT_PREFIX + "node", SEGMENT_ID, new Request.Lookup("a"), describeSegment(0, 28, false));
+        assertViolates(FencedOwnersAnswerNothing.class, "a fenced owner answered");
+        assertViolates(FencedOwnersAnswerNothing.class, "no call that was sent during");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"c0/E1/pack/O0", "c0/E1/segment/7/O0-1", "c0/E1/log/O6", "c0/E1/log/O5", "c0/epoch/E1"})
+    void detectsLeakedOrMissingObject(String key) {
+        addListing(List.copyOf(Sets.symmetricDifference(Set.copyOf(PERMANENT_KEYS), Set.of(key))));
+        assertThat(findViolations().get(GarbageIsDeleted.class.getSimpleName())).hasSize(1);
+    }
+
+    @Test
+    void detectsSlowCall() {
+        calls.add(new Call("other", 0, 31 * SECOND_MICROS, SEGMENT_ID, new Request.GetInfo(), new Result.NotApplied("")));
+        assertViolates(RequestsCompleteInBoundedTime.class, "31000 ms");
+        calls.add(new Call(Call.SCENARIO_CLIENT, 0, SECOND_MICROS / 2, Call.NO_SEGMENT, new Request.InjectFault(FaultKind.ZOOKEEPER_OUTAGE, ""), DONE));
+        assertViolates(RequestsCompleteInBoundedTime.class, "30500 ms");
+    }
+
+    @Test
+    void detectsCorruptionErrorWithoutFault() {
+        addCall(new Request.Read(0, 700), createRefusal(ErrorReason.DATA_CORRUPTED));
+        assertViolates(ErrorsHaveCauses.class, "DATA_CORRUPTED");
+    }
+
+    private void assertViolates(Class<? extends Guarantee> guarantee, String expectedText) {
+        assertThat(findViolations().get(guarantee.getSimpleName())).anyMatch(message -> message.contains(expectedText));
+    }
+
+    private Map<String, List<String>> findViolations() {
+        return CheckReport.checkCalls(calls, Duration.ofSeconds(30)).violations();
+    }
+
+    private void addAppend(int payloadId, Result result) {
+        addCall(new Request.Append(WRITER_ID, openedMicros, payloadId, new Payload(payloadId, LENGTH), Request.Append.ANY_OFFSET), result);
+    }
+
+    private void addReadBack(long startOffset, long length, int... payloadIds) {
+        addCall(Call.READ_BACK_CLIENT, SEGMENT_ID, new Request.Lookup("a"), describeSegment(startOffset, length, false));
+        addCall(Call.READ_BACK_CLIENT, SEGMENT_ID, new Request.Read(startOffset, 700), createData(startOffset, payloadIds));
+    }
+
+    private void addListing(List<String> keys) {
+        addCall(Call.SCENARIO_CLIENT, Call.NO_SEGMENT, new Request.ListObjects(), new Result.Keys(keys));
+    }
+
+    private void addCall(Request request, Result result) {
+        addCall("client", SEGMENT_ID, request, result);
+    }
+
+    private void addCall(String client, long segmentId, Request request, Result result) {
+        timeMicros += 2 * SECOND_MICROS;
+        calls.add(new Call(client, timeMicros - SECOND_MICROS, timeMicros, segmentId, request, result));
+    }
+
+    private static Result describeSegment(long startOffset, long length, boolean sealed) {
+        return new Result.Description(SEGMENT_ID, "a", startOffset, length, sealed);
+    }
+
+    private static Result createRefusal(ErrorReason reason) {
+        return new Result.Refused(reason, "");
+    }
+
+    private static Result createData(long offset, int... payloadIds) {
+        return new Result.Data(offset, IntStream.of(payloadIds).mapToObj(id -> new Fragment(id, 0, LENGTH)).toList(), false);
+    }
+
+    private static Result decodeBytes(byte[] bytes) {
+        var decoder = new FragmentDecoder(0);
+        decoder.addBytes(0, ByteString.copyFrom(bytes, 0, 10));
+        decoder.addBytes(10, ByteString.copyFrom(bytes).substring(10));
+        return decoder.toResult(false);
+    }
+}
