@@ -21,7 +21,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The commands of the independent check. */
-@Command(name = "verify", description = "Record client calls under faults, and check them against the guarantees. Exits with 1 on a violation.")
+@Command(
+        name = "verify",
+        description =
+                "Record client calls under faults, and check them against the guarantees. Exits with 1 on a violation.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class VerifyCommands {
     private static final int MAX_PRINTED_VIOLATIONS = 5;
@@ -30,7 +33,11 @@ final class VerifyCommands {
     private CommandSpec spec;
 
     static final class DirectoryOption {
-        @Option(names = "--output-directory", required = true, paramLabel = "DIRECTORY", description = "Receives the process logs and history.jsonl.")
+        @Option(
+                names = "--output-directory",
+                required = true,
+                paramLabel = "DIRECTORY",
+                description = "Receives the process logs and history.jsonl.")
         Path path;
     }
 
@@ -38,7 +45,10 @@ final class VerifyCommands {
         @Option(names = "--seed", defaultValue = "1", description = "The seed of the random choices.")
         long seed;
 
-        @Option(names = "--segments", defaultValue = "24", description = "The number of segments. The load grows with it.")
+        @Option(
+                names = "--segments",
+                defaultValue = "24",
+                description = "The number of segments. The load grows with it.")
         int segmentCount;
 
         @Option(names = "--seconds", defaultValue = "60", description = "The duration of the load.")
@@ -46,12 +56,21 @@ final class VerifyCommands {
     }
 
     static final class CheckOptions {
-        @Option(names = "--max-latency-seconds", defaultValue = "30", description = "The longest that a call may take, with its retries.")
+        @Option(
+                names = "--max-latency-seconds",
+                defaultValue = "30",
+                description = "The longest that a call may take, with its retries.")
         long maxLatencySeconds;
     }
 
     static final class TargetOptions {
-        @Option(names = "--nodes", required = true, split = ",", paramLabel = "HOST:PORT", description = "The nodes of a test cluster. Each also gets requests for containers that it does not own.")
+        @Option(
+                names = "--nodes",
+                required = true,
+                split = ",",
+                paramLabel = "HOST:PORT",
+                description =
+                        "The nodes of a test cluster. Each also gets requests for containers that it does not own.")
         List<String> addresses;
 
         @Parameters(paramLabel = "HISTORY", description = "The history file.")
@@ -59,31 +78,70 @@ final class VerifyCommands {
     }
 
     @Command(name = "faults", description = "Check a local cluster under random node, ZooKeeper and store faults.")
-    int runFaults(@Mixin DirectoryOption directory, @Mixin LoadOptions load, @Mixin CheckOptions check) throws IOException, InterruptedException, ExecutionException {
-        return checkHistory(FaultScenario.recordHistory(directory.path, load.seed, load.segmentCount, Duration.ofSeconds(load.seconds)), check);
+    int runFaults(@Mixin DirectoryOption directory, @Mixin LoadOptions load, @Mixin CheckOptions check)
+            throws IOException, InterruptedException, ExecutionException {
+        return checkHistory(
+                FaultScenario.recordHistory(
+                        directory.path, load.seed, load.segmentCount, Duration.ofSeconds(load.seconds)),
+                check);
     }
 
     @Command(name = "zombie", description = "Check a local cluster whose owner is paused for 30 s during its uploads.")
-    int runZombie(@Mixin DirectoryOption directory, @Mixin CheckOptions check,
-            @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "The seed of the random choices.") long seed,
-            @Option(names = "--store", paramLabel = "URI", description = "An empty location with an HTTP endpoint, instead of the emulator.") @Nullable String storeUri) throws IOException, InterruptedException, ExecutionException {
+    int runZombie(
+            @Mixin DirectoryOption directory,
+            @Mixin CheckOptions check,
+            @Option(
+                            names = "--seed",
+                            defaultValue = "1",
+                            paramLabel = "N",
+                            description = "The seed of the random choices.")
+                    long seed,
+            @Option(
+                            names = "--store",
+                            paramLabel = "URI",
+                            description = "An empty location with an HTTP endpoint, instead of the emulator.")
+                    @Nullable
+                    String storeUri)
+            throws IOException, InterruptedException, ExecutionException {
         return checkHistory(ZombieScenario.recordHistory(directory.path, seed, storeUri, this::printLine), check);
     }
 
     @Command(name = "outage", description = "Measure memory, retries and the drain time of a store outage.")
-    void measureOutage(@Mixin DirectoryOption directory, @Option(names = "--seconds", defaultValue = "300", paramLabel = "N", description = "The duration of the outage.") long seconds) throws InterruptedException {
+    void measureOutage(
+            @Mixin DirectoryOption directory,
+            @Option(
+                            names = "--seconds",
+                            defaultValue = "300",
+                            paramLabel = "N",
+                            description = "The duration of the outage.")
+                    long seconds)
+            throws InterruptedException {
         BackpressureScenario.measureOutage(directory.path, Duration.ofSeconds(seconds), this::printLine);
     }
 
     @Command(name = "overload", description = "Measure memory and the drain time at three times a node's capacity.")
-    void measureOverload(@Mixin DirectoryOption directory, @Option(names = "--seconds", defaultValue = "60", paramLabel = "N", description = "The duration of the overload.") long seconds) throws InterruptedException {
+    void measureOverload(
+            @Mixin DirectoryOption directory,
+            @Option(
+                            names = "--seconds",
+                            defaultValue = "60",
+                            paramLabel = "N",
+                            description = "The duration of the overload.")
+                    long seconds)
+            throws InterruptedException {
         BackpressureScenario.measureOverload(directory.path, Duration.ofSeconds(seconds), this::printLine);
     }
 
     @Command(name = "record", description = "Record a workload on a running cluster in a new history file.")
-    void recordHistory(@Mixin TargetOptions target, @Mixin LoadOptions load) throws IOException, InterruptedException, ExecutionException {
+    void recordHistory(@Mixin TargetOptions target, @Mixin LoadOptions load)
+            throws IOException, InterruptedException, ExecutionException {
         try (HistoryFile history = HistoryFile.create(target.historyPath)) {
-            Recorder.recordDuring(target.addresses, history, load.seed, load.segmentCount, () -> Thread.sleep(Duration.ofSeconds(load.seconds)));
+            Recorder.recordDuring(
+                    target.addresses,
+                    history,
+                    load.seed,
+                    load.segmentCount,
+                    () -> Thread.sleep(Duration.ofSeconds(load.seconds)));
         }
     }
 
@@ -93,15 +151,20 @@ final class VerifyCommands {
     }
 
     @Command(name = "check", description = "Check a history that ends with a read-back. Needs no cluster.")
-    int checkHistory(@Parameters(paramLabel = "HISTORY", description = "The history file.") Path historyPath, @Mixin CheckOptions check) throws IOException {
-        CheckReport report = CheckReport.checkCalls(HistoryFile.readCalls(historyPath), Duration.ofSeconds(check.maxLatencySeconds));
+    int checkHistory(
+            @Parameters(paramLabel = "HISTORY", description = "The history file.") Path historyPath,
+            @Mixin CheckOptions check)
+            throws IOException {
+        CheckReport report =
+                CheckReport.checkCalls(HistoryFile.readCalls(historyPath), Duration.ofSeconds(check.maxLatencySeconds));
         report.callCounts().forEach((category, count) -> printLine("%9s %s".formatted(count, category)));
         printLine("longest call: %s ms".formatted(report.maxObservedLatency().toMillis()));
         report.violations().forEach((guarantee, messages) -> {
             printLine("%s: %s violations".formatted(guarantee, messages.size()));
             messages.stream().limit(MAX_PRINTED_VIOLATIONS).forEach(message -> printLine("  " + message));
         });
-        printLine("violations: " + report.violations().values().stream().mapToInt(List::size).sum());
+        printLine("violations: "
+                + report.violations().values().stream().mapToInt(List::size).sum());
         return report.violations().isEmpty() ? 0 : 1;
     }
 

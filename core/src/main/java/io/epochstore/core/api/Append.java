@@ -20,4 +20,9 @@ public record Append(
         int crc32c,
         ByteBuf payload) {
     public static final long ANY_OFFSET = -1;
+
+    public Append withPayload(ByteBuf newPayload) {
+        return new Append(
+                segmentId, writerId, generation, sequence, acknowledgedSequence, expectedOffset, crc32c, newPayload);
+    }
 }

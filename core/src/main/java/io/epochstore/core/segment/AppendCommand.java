@@ -1,5 +1,7 @@
 package io.epochstore.core.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
@@ -8,6 +10,7 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.layout.Checksums;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,9 +24,10 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
     private final List<RowCache.Entry<Long, SegmentState>> segments;
     private final List<RowCache.Entry<WriterKey, WriterState>> writers;
     private @Nullable Runnable payloadReleaser;
+    private boolean detached;
 
     public AppendCommand(List<Append> appends, Runnable payloadReleaser) {
-        this.appends = List.copyOf(appends);
+        this.appends = new ArrayList<>(appends);
         this.segments = new ArrayList<>(appends.size());
         this.writers = new ArrayList<>(appends.size());
         this.payloadReleaser = payloadReleaser;
@@ -103,9 +107,30 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
     }
 
     @Override
+    public void detachPayloads(ByteBufAllocator allocator) {
+        if (detached) {
+            return;
+        }
+        detached = true;
+        int sizeBytes = appends.stream()
+                .mapToInt(append -> append.payload().readableBytes())
+                .sum();
+        ByteBuf copy = allocator.buffer(sizeBytes, sizeBytes);
+        appends.replaceAll(append -> {
+            ByteBuf payload = append.payload();
+            copy.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
+            return append.withPayload(copy.readSlice(payload.readableBytes()));
+        });
+        requireNonNull(payloadReleaser).run();
+        payloadReleaser = copy::release;
+    }
+
+    @Override
     void releasePayloads() {
         Runnable releaser = payloadReleaser;
         payloadReleaser = null;
+        // The command lives until its commit, and must not keep a heap request reachable meanwhile.
+        appends.clear();
         if (releaser != null) {
             releaser.run();
         }

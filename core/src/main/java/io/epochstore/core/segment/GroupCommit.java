@@ -46,6 +46,7 @@ final class GroupCommit implements LogWriter.Listener {
     private long nextWriteNanos;
     private long commitTimeMillis;
     private long appliedSerial;
+    private boolean awaitingCheckpoint;
     private @Nullable CompletableFuture<Void> drained;
     private volatile long committedOffset;
 
@@ -91,6 +92,11 @@ final class GroupCommit implements LogWriter.Listener {
     long getCommittedSerial() {
         Group oldest = inFlight.isEmpty() ? open : inFlight.getFirst();
         return oldest.commands.isEmpty() ? appliedSerial : oldest.firstSerial - 1;
+    }
+
+    /** Returns whether the open chunk cannot be written before a commit or a checkpoint. */
+    boolean isBlocked() {
+        return awaitingCheckpoint || !writer.hasCapacity();
     }
 
     boolean hasRoom() {
@@ -158,6 +164,7 @@ final class GroupCommit implements LogWriter.Listener {
         if (delayNanos > 0 && open.chargedBytes < settings.targetChunkBytes()) {
             timer.startIfIdle(Duration.ofNanos(delayNanos));
         } else if (isLiveLogFull()) {
+            awaitingCheckpoint = true;
             listener.onLiveLogFull();
         } else {
             writeOpenChunk();
@@ -185,6 +192,7 @@ final class GroupCommit implements LogWriter.Listener {
 
     private Group takeOpenGroup() {
         Group group = open;
+        awaitingCheckpoint = false;
         open = new Group();
         openBatch = new LogBatch();
         return group;

@@ -4,41 +4,48 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.segment.CommitSettings;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An open-loop writer that ignores backpressure, on a store that is down or too slow. */
 class OutageAndOverloadTest {
     private static final int BUDGET_BYTES = 200_000;
     private static final int PAYLOAD_BYTES = 4000;
     private static final int TICK_MILLIS = 100;
-    private static final ContainerConfig CONFIG = ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(BUDGET_BYTES));
+    private static final ContainerConfig CONFIG =
+            ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(BUDGET_BYTES));
 
     @Test
     void fiveMinuteOutageBoundsMemoryAndRetries() {
         TestCluster.runScenario(CONFIG, cluster -> {
             var load = new OpenLoopWriter(cluster);
-            load.offerAppends(1, Duration.ofSeconds(20));
+            load.offerAppends(200, Duration.ofSeconds(20));
             long initialRequestCount = countRequests(cluster);
 
             cluster.store.setFaultInjector(_ -> new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT));
-            load.offerAppends(1, Duration.ofMinutes(5));
+            load.offerAppends(600, Duration.ofMinutes(5));
 
             // Each slot of the log window and each background task retries about once a second.
             assertThat(countRequests(cluster) - initialRequestCount).isBetween(300L, 50 * 300L);
             cluster.store.setFaultInjector(_ -> new StoreFault.None());
-            load.assertBoundedAndDrained(Duration.ofSeconds(90));
+            load.assertBoundedAndDrained(Duration.ofSeconds(30));
         });
     }
 
@@ -47,14 +54,14 @@ class OutageAndOverloadTest {
         TestCluster.runScenario(CONFIG, cluster -> {
             cluster.store.setLatencyModel(_ -> Duration.ofSeconds(1));
             var calibration = new OpenLoopWriter(cluster);
-            calibration.offerAppends(100, Duration.ofSeconds(60));
+            calibration.offerAppends(60_000, Duration.ofSeconds(60));
             long capacityPerMinute = calibration.acknowledgedSequence;
             calibration.container.close();
             cluster.sleepMillis(10_000);
 
             var load = new OpenLoopWriter(cluster);
             long initialRequestCount = countRequests(cluster);
-            load.offerAppends(Math.ceilDiv(3 * capacityPerMinute * TICK_MILLIS, 60_000), Duration.ofSeconds(60));
+            load.offerAppends(3 * capacityPerMinute, Duration.ofSeconds(60));
 
             assertThat(load.acknowledgedSequence).isBetween(capacityPerMinute * 2 / 3, load.offeredSequence / 2);
             assertThat(countRequests(cluster) - initialRequestCount).isLessThan(20 * 60);
@@ -62,8 +69,49 @@ class OutageAndOverloadTest {
         });
     }
 
+    /** The key parts block an append in the takeover, a row load, the log window and the live log limit. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/epoch/", "/table/", "E2/log/", "/pack/"})
+    void waitingAppendsReleaseTheirRequests(String blockedKeyPart) {
+        var commit = new CommitSettings(Duration.ZERO, 1, 1 << 20, 40, 1 << 20, 100);
+        TestCluster.runScenario(ContainerConfig.DEFAULT.withCommit(commit), cluster -> {
+            Container first = cluster.openContainer("a");
+            TestCluster.Writer writer = cluster.createSegment(first, "truck");
+            cluster.await(first.checkpointNow());
+            var release = new CompletableFuture<Void>();
+            cluster.store.setFaultInjector(request -> request.key().contains(blockedKeyPart)
+                            && (request.operation() == StoreRequest.Operation.CREATE
+                                    || blockedKeyPart.equals("/table/"))
+                    ? new StoreFault.Hold(release)
+                    : new StoreFault.None());
+            Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+            CompletableFuture<?> result = second.open(TakeoverHint.NONE);
+            cluster.sleepMillis(5000);
+
+            var releaseCount = new AtomicInteger();
+            for (int sequence = 1; sequence <= 100; sequence++) {
+                Append append = writer.newAppend(sequence, "ab");
+                result = second.append(List.of(append), () -> {
+                    append.payload().setZero(0, 2);
+                    releaseCount.incrementAndGet();
+                });
+                cluster.sleepMillis(TICK_MILLIS);
+            }
+
+            // The append that starts a row load or finds the live log full keeps its request.
+            assertThat(releaseCount).hasValueBetween(99, 100);
+            assertThat(result).isNotDone();
+            release.complete(null);
+            cluster.await(result);
+            assertThat(releaseCount).hasValue(100);
+            assertThat(cluster.readAll(second, writer)).isEqualTo("ab".repeat(100));
+        });
+    }
+
     private static long countRequests(TestCluster cluster) {
-        return Stream.of(StoreRequest.Operation.values()).mapToLong(cluster.store::getRequestCount).sum();
+        return Stream.of(StoreRequest.Operation.values())
+                .mapToLong(cluster.store::getRequestCount)
+                .sum();
     }
 
     /** Sends appends as they are offered. After a refusal it waits for those in flight, then resends the rest. */
@@ -81,16 +129,22 @@ class OutageAndOverloadTest {
         OpenLoopWriter(TestCluster cluster) {
             this.cluster = cluster;
             this.container = cluster.openContainer("a");
-            this.writer = cluster.createSegment(container, "epoch-" + container.getStatus().epoch());
+            this.writer = cluster.createSegment(
+                    container, "epoch-" + container.getStatus().epoch());
             cluster.await(container.checkpointNow());
         }
 
-        void offerAppends(long countPerTick, Duration duration) {
-            for (long tick = 0; tick < duration.toMillis() / TICK_MILLIS; tick++) {
-                offeredSequence += countPerTick;
+        void offerAppends(long count, Duration duration) {
+            long initialSequence = offeredSequence;
+            long tickCount = duration.toMillis() / TICK_MILLIS;
+            for (long tick = 1; tick <= tickCount; tick++) {
+                offeredSequence = initialSequence + count * tick / tickCount;
                 while (inFlight.size() < Math.min(WINDOW_SIZE, offeredSequence - acknowledgedSequence)) {
                     long sequence = acknowledgedSequence + inFlight.size() + 1;
-                    inFlight.add(cluster.startAppend(container, writer.newAppend(sequence, acknowledgedSequence, Append.ANY_OFFSET, createPayload(sequence))));
+                    inFlight.add(cluster.startAppend(
+                            container,
+                            writer.newAppend(
+                                    sequence, acknowledgedSequence, Append.ANY_OFFSET, createPayload(sequence))));
                 }
                 cluster.sleepMillis(TICK_MILLIS);
                 while (!inFlight.isEmpty() && inFlight.element().state() == Future.State.SUCCESS) {
@@ -111,8 +165,12 @@ class OutageAndOverloadTest {
             assertThat(cluster.allocator.getPeakBytes()).isLessThan(2L * BUDGET_BYTES);
             cluster.sleepMillis(30_000);
             assertThat(container.getStatus().backlog().liveLogBytes()).isZero();
-            String expectedText = LongStream.rangeClosed(1, offeredSequence).mapToObj(OpenLoopWriter::createPayload).collect(Collectors.joining());
-            assertThat(Arrays.mismatch(cluster.readAll(container, writer).toCharArray(), expectedText.toCharArray())).as("first wrong offset").isEqualTo(-1);
+            String expectedText = LongStream.rangeClosed(1, offeredSequence)
+                    .mapToObj(OpenLoopWriter::createPayload)
+                    .collect(Collectors.joining());
+            assertThat(Arrays.mismatch(cluster.readAll(container, writer).toCharArray(), expectedText.toCharArray()))
+                    .as("first wrong offset")
+                    .isEqualTo(-1);
         }
 
         private static String createPayload(long sequence) {

@@ -38,7 +38,8 @@ final class AcknowledgedAppendsAreDurable implements SegmentGuarantee {
         if (readBytes != finalState.length() - startOffset) {
             violations.accept("the read-back returned %s bytes of %s".formatted(readBytes, finalState));
         }
-        segment.appliedAppends.stream().filter(append -> append.getEndOffset() > startOffset && !readBack.contains(append))
+        segment.appliedAppends.stream()
+                .filter(append -> append.getEndOffset() > startOffset && !readBack.contains(append))
                 .forEach(append -> violations.accept("the read-back lacks " + append));
     }
 }

@@ -17,25 +17,49 @@ import java.util.stream.Collectors;
  * @param callCounts the number of calls by request and result, which shows what the history exercised
  * @param violations the descriptions of the violations by guarantee; empty if the history is correct
  */
-public record CheckReport(Map<String, Long> callCounts, Duration maxObservedLatency, Map<String, List<String>> violations) {
+public record CheckReport(
+        Map<String, Long> callCounts, Duration maxObservedLatency, Map<String, List<String>> violations) {
     public static CheckReport checkCalls(List<Call> calls, Duration maxLatency) {
         RecordedHistory history = RecordedHistory.of(calls);
         Map<String, List<String>> violations = new TreeMap<>();
         for (Guarantee guarantee : List.of(
-                new AcknowledgedAppendsAreDurable(), new ReadsAreContiguous(), new FencedOwnersAnswerNothing(), new GarbageIsDeleted(),
-                new RequestsCompleteInBoundedTime(maxLatency), new LengthsAreLinearizable(), new AppendsApplyExactlyOnce(), new OpeningFencesEarlierWriters(),
-                new SealsAndDeletionsAreFinal(), new NamesResolveToLiveSegments(), new TruncationIsExact(), new TimeLookupsSkipNothing(), new ErrorsHaveCauses())) {
+                new AcknowledgedAppendsAreDurable(),
+                new ReadsAreContiguous(),
+                new FencedOwnersAnswerNothing(),
+                new GarbageIsDeleted(),
+                new RequestsCompleteInBoundedTime(maxLatency),
+                new LengthsAreLinearizable(),
+                new AppendsApplyExactlyOnce(),
+                new OpeningFencesEarlierWriters(),
+                new SealsAndDeletionsAreFinal(),
+                new NamesResolveToLiveSegments(),
+                new TruncationIsExact(),
+                new TimeLookupsSkipNothing(),
+                new ErrorsHaveCauses())) {
             String name = guarantee.getClass().getSimpleName();
-            guarantee.checkHistory(history, message -> violations.computeIfAbsent(name, _ -> new ArrayList<>()).add(message));
+            guarantee.checkHistory(
+                    history,
+                    message -> violations
+                            .computeIfAbsent(name, _ -> new ArrayList<>())
+                            .add(message));
         }
         return new CheckReport(
-                calls.stream().collect(Collectors.groupingBy(CheckReport::classifyCall, TreeMap::new, Collectors.counting())),
-                calls.stream().map(RequestsCompleteInBoundedTime::getClientLatency).max(Comparator.naturalOrder()).orElse(Duration.ZERO),
+                calls.stream()
+                        .collect(Collectors.groupingBy(CheckReport::classifyCall, TreeMap::new, Collectors.counting())),
+                calls.stream()
+                        .map(RequestsCompleteInBoundedTime::getClientLatency)
+                        .max(Comparator.naturalOrder())
+                        .orElse(Duration.ZERO),
                 violations);
     }
 
     private static String classifyCall(Call call) {
-        String detail = call.result() instanceof Result.Refused refused ? refused.reason().name() : call.result().getClass().getSimpleName();
-        return call.request().getClass().getSimpleName() + " " + (call.request() instanceof Request.InjectFault fault ? fault.kind().name() : detail);
+        String detail = call.result() instanceof Result.Refused refused
+                ? refused.reason().name()
+                : call.result().getClass().getSimpleName();
+        return call.request().getClass().getSimpleName() + " "
+                + (call.request() instanceof Request.InjectFault fault
+                        ? fault.kind().name()
+                        : detail);
     }
 }

@@ -25,7 +25,10 @@ final class ErrorsHaveCauses implements Guarantee {
     private static boolean isExpected(Call call, ErrorReason reason, List<Call> corruptions) {
         return switch (reason) {
             case INTERNAL, INVALID_ARGUMENT, CHECKSUM_MISMATCH, APPEND_TOO_LARGE, SEQUENCE_GAP -> false;
-            case DATA_CORRUPTED -> corruptions.stream().anyMatch(fault -> fault.startMicros() <= call.endMicros() && call.startMicros() <= fault.endMicros() + REOPEN_MICROS);
+            case DATA_CORRUPTED ->
+                corruptions.stream()
+                        .anyMatch(fault -> fault.startMicros() <= call.endMicros()
+                                && call.startMicros() <= fault.endMicros() + REOPEN_MICROS);
             default -> true;
         };
     }

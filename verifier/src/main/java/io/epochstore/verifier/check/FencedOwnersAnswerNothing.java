@@ -19,11 +19,15 @@ final class FencedOwnersAnswerNothing implements Guarantee {
             if (pause.request() instanceof Request.InjectFault fault && fault.kind() == FaultKind.ZOMBIE_PAUSE) {
                 List<Call> answers = history.calls().stream()
                         .filter(call -> call.client().equals(Call.RAW_CLIENT_PREFIX + fault.target()))
-                        .filter(call -> call.startMicros() > pause.startMicros() && !(call.result() instanceof Result.Unknown)).toList();
+                        .filter(call ->
+                                call.startMicros() > pause.startMicros() && !(call.result() instanceof Result.Unknown))
+                        .toList();
                 if (answers.stream().noneMatch(call -> call.startMicros() < pause.endMicros())) {
                     violations.accept("the node answered no call that was sent during " + pause);
                 }
-                answers.stream().filter(call -> !call.wasRefusedWith(ErrorReason.NOT_OWNER) && !call.wasRefusedWith(ErrorReason.CONTAINER_UNAVAILABLE))
+                answers.stream()
+                        .filter(call -> !call.wasRefusedWith(ErrorReason.NOT_OWNER)
+                                && !call.wasRefusedWith(ErrorReason.CONTAINER_UNAVAILABLE))
                         .forEach(call -> violations.accept("a fenced owner answered " + call));
             }
         }

@@ -37,7 +37,8 @@ final class GarbageIsDeleted implements Guarantee {
         }
         for (String kind : List.of("log", "journal")) {
             String prefix = "%s/E%s/%s/".formatted(epochRecord.group(1), fencedEpoch, kind);
-            List<String> remaining = keys.stream().filter(other -> other.startsWith(prefix)).toList();
+            List<String> remaining =
+                    keys.stream().filter(other -> other.startsWith(prefix)).toList();
             if (remaining.size() != 1) {
                 violations.accept("expected only the seal under %s, but found %s".formatted(prefix, remaining));
             }

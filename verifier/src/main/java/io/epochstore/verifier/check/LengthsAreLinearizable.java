@@ -25,8 +25,12 @@ final class LengthsAreLinearizable implements SegmentGuarantee {
             }
             boolean outOfRange = call.wasRefusedWith(ErrorReason.OFFSET_OUT_OF_RANGE);
             switch (call.request()) {
-                case Request.Append append when call.result() instanceof Result.Offset(long offset) -> length.addLowerBound(call, offset + append.payload().length());
-                case Request.Append append when call.wasRefusedWith(ErrorReason.OFFSET_MISMATCH) -> length.addLowerBound(call, append.expectedOffset() + 1);
+                case Request.Append append
+                when call.result() instanceof Result.Offset(long offset) ->
+                    length.addLowerBound(call, offset + append.payload().length());
+                case Request.Append append
+                when call.wasRefusedWith(ErrorReason.OFFSET_MISMATCH) ->
+                    length.addLowerBound(call, append.expectedOffset() + 1);
                 case Request.Read read when outOfRange -> length.addUpperBound(call, read.offset() - 1);
                 case Request.Tail tail when outOfRange -> length.addUpperBound(call, tail.offset() - 1);
                 case Request.Truncate truncate when outOfRange -> length.addUpperBound(call, truncate.offset() - 1);
@@ -40,12 +44,14 @@ final class LengthsAreLinearizable implements SegmentGuarantee {
     static OptionalLong findObservedLength(Call call) {
         return switch (call.result()) {
             case Result.Description description -> OptionalLong.of(description.length());
-            case Result.Data data when data.endOfSegment() || isShortRead(call, data) -> OptionalLong.of(data.computeEndOffset());
+            case Result.Data data
+            when data.endOfSegment() || isShortRead(call, data) -> OptionalLong.of(data.computeEndOffset());
             default -> OptionalLong.empty();
         };
     }
 
     private static boolean isShortRead(Call call, Result.Data data) {
-        return call.request() instanceof Request.Read read && data.computeEndOffset() < read.offset() + read.maxLength();
+        return call.request() instanceof Request.Read read
+                && data.computeEndOffset() < read.offset() + read.maxLength();
     }
 }

@@ -46,7 +46,8 @@ final class MonotonicValue {
             if (bound.lower() && bound.value() > highest.value()) {
                 highest = bound;
             } else if (!bound.lower() && bound.value() < highest.value()) {
-                violations.accept("%s was at least %s according to %s, but later at most %s according to %s".formatted(name, highest.value(), highest.evidence(), bound.value(), bound.evidence()));
+                violations.accept("%s was at least %s according to %s, but later at most %s according to %s"
+                        .formatted(name, highest.value(), highest.evidence(), bound.value(), bound.evidence()));
             }
         }
     }

@@ -15,17 +15,22 @@ import java.util.stream.Stream;
 final class NamesResolveToLiveSegments implements Guarantee {
     @Override
     public void checkHistory(RecordedHistory history, Consumer<String> violations) {
-        Map<Request, List<Call>> callsByRequest = history.calls().stream().collect(Collectors.groupingBy(Call::request));
+        Map<Request, List<Call>> callsByRequest =
+                history.calls().stream().collect(Collectors.groupingBy(Call::request));
         for (SegmentHistory segment : history.segments()) {
-            Call creation = segment.calls.stream().filter(call -> call.result() instanceof Result.Description).min(Comparator.comparingLong(Call::endMicros))
-                    .orElseThrow(() -> new IllegalArgumentException("the history never describes segment " + segment.segmentId));
+            Call creation = segment.calls.stream()
+                    .filter(call -> call.result() instanceof Result.Description)
+                    .min(Comparator.comparingLong(Call::endMicros))
+                    .orElseThrow(() ->
+                            new IllegalArgumentException("the history never describes segment " + segment.segmentId));
             String name = ((Result.Description) creation.result()).name();
             long deletionMicros = segment.findEarliestEffectMicros(Request.Delete.class);
             Stream.of(new Request.Create(name), new Request.Lookup(name), new Request.ListSegments())
                     .flatMap(request -> callsByRequest.getOrDefault(request, List.of()).stream())
                     .filter(call -> call.startMicros() > creation.endMicros() && call.endMicros() < deletionMicros)
                     .filter(call -> omitsSegment(call, segment.segmentId))
-                    .forEach(call -> violations.accept("segment %s existed throughout %s".formatted(segment.segmentId, call)));
+                    .forEach(call ->
+                            violations.accept("segment %s existed throughout %s".formatted(segment.segmentId, call)));
         }
     }
 

@@ -24,12 +24,15 @@ final class OpeningFencesEarlierWriters implements SegmentGuarantee {
             if (call.request() instanceof Request.OpenWriter(UUID writerId)) {
                 callsByWriter.computeIfAbsent(writerId, _ -> new ArrayList<>()).add(call);
             } else if (call.request() instanceof Request.Append append) {
-                callsByWriter.computeIfAbsent(append.writerId(), _ -> new ArrayList<>()).add(call);
+                callsByWriter
+                        .computeIfAbsent(append.writerId(), _ -> new ArrayList<>())
+                        .add(call);
             }
         }
         Set<Payload> unfencedPayloads = new HashSet<>();
         callsByWriter.values().forEach(calls -> checkWriter(calls, unfencedPayloads, violations));
-        segment.appliedAppends.stream().filter(append -> !unfencedPayloads.contains(append.getRequest().payload()))
+        segment.appliedAppends.stream()
+                .filter(append -> !unfencedPayloads.contains(append.getRequest().payload()))
                 .forEach(append -> violations.accept("only a fenced generation sent " + append));
     }
 

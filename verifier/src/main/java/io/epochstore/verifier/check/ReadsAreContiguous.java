@@ -19,7 +19,8 @@ final class ReadsAreContiguous implements SegmentGuarantee {
             }
             long length = LengthsAreLinearizable.findObservedLength(call).orElse(0);
             maxLength = Math.max(maxLength, length);
-            segment.findAppendBelow(length).filter(append -> append.getEndOffset() > length)
+            segment.findAppendBelow(length)
+                    .filter(append -> append.getEndOffset() > length)
                     .ifPresent(append -> violations.accept("%s observed a length inside %s".formatted(call, append)));
         }
         long endOffset = 0;
@@ -30,19 +31,28 @@ final class ReadsAreContiguous implements SegmentGuarantee {
             endOffset = append.getEndOffset();
         }
         // An append with an unknown outcome may be truncated before any read locates it.
-        long sentBytes = segment.calls.stream().filter(Call::mayHaveEffect)
-                .flatMap(call -> call.request() instanceof Request.Append append ? Stream.of(append.payload()) : Stream.empty())
-                .distinct().mapToLong(Payload::length).sum();
+        long sentBytes = segment.calls.stream()
+                .filter(Call::mayHaveEffect)
+                .flatMap(call ->
+                        call.request() instanceof Request.Append append ? Stream.of(append.payload()) : Stream.empty())
+                .distinct()
+                .mapToLong(Payload::length)
+                .sum();
         if (Math.max(maxLength, endOffset) > sentBytes) {
-            violations.accept("length %s exceeds the %s bytes that were sent".formatted(Math.max(maxLength, endOffset), sentBytes));
+            violations.accept("length %s exceeds the %s bytes that were sent"
+                    .formatted(Math.max(maxLength, endOffset), sentBytes));
         }
     }
 
     /** A partial append between two others needs no check here, because it overlaps one of them. */
-    private static void checkFragments(SegmentHistory segment, Call call, Result.Data data, Consumer<String> violations) {
+    private static void checkFragments(
+            SegmentHistory segment, Call call, Result.Data data, Consumer<String> violations) {
         for (Fragment fragment : data.fragments()) {
             boolean sent = segment.findFirstAttempt(fragment.payloadId())
-                    .filter(attempt -> attempt.request() instanceof Request.Append append && fragment.payloadOffset() + fragment.length() <= append.payload().length()).isPresent();
+                    .filter(attempt -> attempt.request() instanceof Request.Append append
+                            && fragment.payloadOffset() + fragment.length()
+                                    <= append.payload().length())
+                    .isPresent();
             if (!sent) {
                 violations.accept("%s returned %s, which was refused or never sent".formatted(call, fragment));
             }

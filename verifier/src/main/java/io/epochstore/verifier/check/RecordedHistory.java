@@ -11,12 +11,20 @@ import java.util.stream.Collectors;
 /** All calls in the order of their start times, and their partition by segment id. */
 record RecordedHistory(List<Call> calls, List<SegmentHistory> segments) {
     static RecordedHistory of(List<Call> unorderedCalls) {
-        List<Call> calls = unorderedCalls.stream().sorted(Comparator.comparingLong(Call::startMicros)).toList();
-        Map<Long, List<Call>> callsBySegment = calls.stream().filter(call -> call.segmentId() != Call.NO_SEGMENT).collect(Collectors.groupingBy(Call::segmentId));
-        return new RecordedHistory(calls, callsBySegment.values().stream().map(SegmentHistory::new).toList());
+        List<Call> calls = unorderedCalls.stream()
+                .sorted(Comparator.comparingLong(Call::startMicros))
+                .toList();
+        Map<Long, List<Call>> callsBySegment = calls.stream()
+                .filter(call -> call.segmentId() != Call.NO_SEGMENT)
+                .collect(Collectors.groupingBy(Call::segmentId));
+        return new RecordedHistory(
+                calls, callsBySegment.values().stream().map(SegmentHistory::new).toList());
     }
 
     List<Call> findFaults(FaultKind... kinds) {
-        return calls.stream().filter(call -> call.request() instanceof Request.InjectFault fault && List.of(kinds).contains(fault.kind())).toList();
+        return calls.stream()
+                .filter(call -> call.request() instanceof Request.InjectFault fault
+                        && List.of(kinds).contains(fault.kind()))
+                .toList();
     }
 }

@@ -16,13 +16,19 @@ record RequestsCompleteInBoundedTime(Duration maxLatency) implements Guarantee {
     public void checkHistory(RecordedHistory history, Consumer<String> violations) {
         List<Call> outages = history.findFaults(FaultKind.ZOOKEEPER_OUTAGE, FaultKind.ZOOKEEPER_DATA_LOSS);
         for (Call call : history.calls()) {
-            long downtimeMicros = outages.stream().mapToLong(outage -> Math.max(0, Math.min(call.endMicros(), outage.endMicros()) - Math.max(call.startMicros(), outage.startMicros()))).sum();
+            long downtimeMicros = outages.stream()
+                    .mapToLong(outage -> Math.max(
+                            0,
+                            Math.min(call.endMicros(), outage.endMicros())
+                                    - Math.max(call.startMicros(), outage.startMicros())))
+                    .sum();
             Duration latency = getClientLatency(call).minusNanos(downtimeMicros * 1000);
             if (latency.compareTo(maxLatency) > 0) {
                 violations.accept("%s took %s ms while ZooKeeper was up".formatted(call, latency.toMillis()));
             }
         }
-        if (history.calls().stream().noneMatch(call -> call.request() instanceof Request.Append && call.hasSucceeded())) {
+        if (history.calls().stream()
+                .noneMatch(call -> call.request() instanceof Request.Append && call.hasSucceeded())) {
             violations.accept("no append was acknowledged");
         }
     }
@@ -30,6 +36,7 @@ record RequestsCompleteInBoundedTime(Duration maxLatency) implements Guarantee {
     /** Returns zero for a fault or a raw call, which lasts as long as its node is paused. */
     static Duration getClientLatency(Call call) {
         return call.client().startsWith(Call.RAW_CLIENT_PREFIX) || call.client().equals(Call.SCENARIO_CLIENT)
-                ? Duration.ZERO : Duration.ofNanos((call.endMicros() - call.startMicros()) * 1000);
+                ? Duration.ZERO
+                : Duration.ofNanos((call.endMicros() - call.startMicros()) * 1000);
     }
 }

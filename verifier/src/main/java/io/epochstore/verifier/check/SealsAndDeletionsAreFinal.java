@@ -13,7 +13,8 @@ final class SealsAndDeletionsAreFinal implements SegmentGuarantee {
         var sealedFlag = new MonotonicValue("the sealed flag");
         var deletedFlag = new MonotonicValue("the deleted flag");
         sealedFlag.addUpperBoundAt(segment.findEarliestEffectMicros(Request.Seal.class), 0, "the absence of a request");
-        deletedFlag.addUpperBoundAt(segment.findEarliestEffectMicros(Request.Delete.class), 0, "the absence of a request");
+        deletedFlag.addUpperBoundAt(
+                segment.findEarliestEffectMicros(Request.Delete.class), 0, "the absence of a request");
         segment.appliedAppends.forEach(append -> sealedFlag.addUpperBound(append.firstAttempt(), 0));
         for (Call call : segment.calls) {
             if (observesSeal(call)) {
@@ -21,7 +22,8 @@ final class SealsAndDeletionsAreFinal implements SegmentGuarantee {
             } else if (call.result() instanceof Result.Description) {
                 sealedFlag.addUpperBound(call, 0);
             }
-            if (call.wasRefusedWith(ErrorReason.SEGMENT_NOT_FOUND) || (call.request() instanceof Request.Delete && call.hasSucceeded())) {
+            if (call.wasRefusedWith(ErrorReason.SEGMENT_NOT_FOUND)
+                    || (call.request() instanceof Request.Delete && call.hasSucceeded())) {
                 deletedFlag.addLowerBound(call, 1);
             } else if (call.hasSucceeded() && !isEmptyTail(call)) {
                 deletedFlag.addUpperBound(call, 0);
@@ -40,6 +42,8 @@ final class SealsAndDeletionsAreFinal implements SegmentGuarantee {
     }
 
     private static boolean isEmptyTail(Call call) {
-        return call.request() instanceof Request.Tail && call.result() instanceof Result.Data data && data.fragments().isEmpty();
+        return call.request() instanceof Request.Tail
+                && call.result() instanceof Result.Data data
+                && data.fragments().isEmpty();
     }
 }

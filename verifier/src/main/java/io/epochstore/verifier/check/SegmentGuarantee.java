@@ -8,6 +8,8 @@ interface SegmentGuarantee extends Guarantee {
 
     @Override
     default void checkHistory(RecordedHistory history, Consumer<String> violations) {
-        history.segments().forEach(segment -> checkSegment(segment, message -> violations.accept("segment " + segment.segmentId + ": " + message)));
+        history.segments()
+                .forEach(segment -> checkSegment(
+                        segment, message -> violations.accept("segment " + segment.segmentId + ": " + message)));
     }
 }

@@ -22,6 +22,7 @@ final class SegmentHistory {
     final List<Call> calls;
     /** Sorted by offset. In a correct history they do not overlap, and no payload occurs twice. */
     final List<AppliedAppend> appliedAppends;
+
     private final Map<Integer, Call> firstAttempts = new HashMap<>();
     private final NavigableMap<Long, AppliedAppend> appendsByOffset = new TreeMap<>();
 
@@ -48,7 +49,11 @@ final class SegmentHistory {
                 firstAttempts.putIfAbsent(append.payload().id(), call);
             }
         }
-        appliedAppends = calls.stream().flatMap(call -> locateAppends(call).stream()).distinct().sorted(Comparator.comparingLong(AppliedAppend::offset)).toList();
+        appliedAppends = calls.stream()
+                .flatMap(call -> locateAppends(call).stream())
+                .distinct()
+                .sorted(Comparator.comparingLong(AppliedAppend::offset))
+                .toList();
         appliedAppends.forEach(append -> appendsByOffset.put(append.offset(), append));
     }
 
@@ -56,12 +61,14 @@ final class SegmentHistory {
     List<AppliedAppend> locateAppends(Call call) {
         List<AppliedAppend> located = new ArrayList<>();
         if (call.request() instanceof Request.Append append && call.result() instanceof Result.Offset(long offset)) {
-            located.add(new AppliedAppend(offset, findFirstAttempt(append.payload().id()).orElseThrow()));
+            located.add(new AppliedAppend(
+                    offset, findFirstAttempt(append.payload().id()).orElseThrow()));
         } else if (call.result() instanceof Result.Data data) {
             long offset = data.offset();
             for (Fragment fragment : data.fragments()) {
                 long appendOffset = offset - fragment.payloadOffset();
-                findFirstAttempt(fragment.payloadId()).ifPresent(attempt -> located.add(new AppliedAppend(appendOffset, attempt)));
+                findFirstAttempt(fragment.payloadId())
+                        .ifPresent(attempt -> located.add(new AppliedAppend(appendOffset, attempt)));
                 offset += fragment.length();
             }
         }
@@ -79,6 +86,10 @@ final class SegmentHistory {
 
     /** Returns the earliest time at which a request of {@code type} can have taken effect, or the maximum value. */
     long findEarliestEffectMicros(Class<? extends Request> type) {
-        return calls.stream().filter(call -> type.isInstance(call.request()) && call.mayHaveEffect()).mapToLong(Call::startMicros).findFirst().orElse(Long.MAX_VALUE);
+        return calls.stream()
+                .filter(call -> type.isInstance(call.request()) && call.mayHaveEffect())
+                .mapToLong(Call::startMicros)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 }

@@ -9,13 +9,17 @@ import java.util.function.Consumer;
 final class TimeLookupsSkipNothing implements SegmentGuarantee {
     @Override
     public void checkSegment(SegmentHistory segment, Consumer<String> violations) {
-        if (segment.calls.stream().anyMatch(call -> call.result() instanceof Result.Description description && description.startOffset() > 0)) {
+        if (segment.calls.stream()
+                .anyMatch(call ->
+                        call.result() instanceof Result.Description description && description.startOffset() > 0)) {
             return;
         }
         for (Call call : segment.calls) {
-            if (call.request() instanceof Request.FindOffset(long timeMicros) && call.result() instanceof Result.Offset(long offset)) {
+            if (call.request() instanceof Request.FindOffset(long timeMicros)
+                    && call.result() instanceof Result.Offset(long offset)) {
                 segment.findAppendBelow(offset)
-                        .filter(append -> append.firstAttempt().startMicros() > timeMicros + SegmentHistory.CLOCK_TOLERANCE_MICROS)
+                        .filter(append -> append.firstAttempt().startMicros()
+                                > timeMicros + SegmentHistory.CLOCK_TOLERANCE_MICROS)
                         .ifPresent(append -> violations.accept("%s skips %s".formatted(call, append)));
             }
         }

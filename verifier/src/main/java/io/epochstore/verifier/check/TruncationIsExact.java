@@ -11,19 +11,26 @@ import java.util.function.Consumer;
 final class TruncationIsExact implements SegmentGuarantee {
     @Override
     public void checkSegment(SegmentHistory segment, Consumer<String> violations) {
-        List<Call> causes = segment.calls.stream().filter(Call::mayHaveEffect)
-                .filter(call -> call.request() instanceof Request.Truncate || call.request() instanceof Request.SetRetention).toList();
+        List<Call> causes = segment.calls.stream()
+                .filter(Call::mayHaveEffect)
+                .filter(call ->
+                        call.request() instanceof Request.Truncate || call.request() instanceof Request.SetRetention)
+                .toList();
         var startOffset = new MonotonicValue("the start offset");
         for (Call call : segment.calls) {
             if (call.result() instanceof Result.Description description) {
                 startOffset.addUpperBound(call, description.startOffset());
-            } else if (call.result() instanceof Result.Data data && !data.fragments().isEmpty()) {
+            } else if (call.result() instanceof Result.Data data
+                    && !data.fragments().isEmpty()) {
                 startOffset.addUpperBound(call, data.offset());
             }
             long minimum = getMinimumStartOffset(call);
             startOffset.addLowerBound(call, minimum);
-            if (minimum > 0 && causes.stream().takeWhile(cause -> cause.startMicros() <= call.endMicros())
-                    .noneMatch(cause -> permitsTruncation(segment, cause.request(), minimum, call.endMicros()))) {
+            if (minimum > 0
+                    && causes.stream()
+                            .takeWhile(cause -> cause.startMicros() <= call.endMicros())
+                            .noneMatch(
+                                    cause -> permitsTruncation(segment, cause.request(), minimum, call.endMicros()))) {
                 violations.accept("no request or policy permits the truncation that %s observed".formatted(call));
             }
         }
@@ -44,18 +51,25 @@ final class TruncationIsExact implements SegmentGuarantee {
     private static boolean permitsTruncation(SegmentHistory segment, Request cause, long offset, long timeMicros) {
         if (cause instanceof Request.SetRetention(long maxAgeMillis, long maxSizeBytes)) {
             return (maxSizeBytes > 0 && mayHaveLength(segment, offset + maxSizeBytes, timeMicros))
-                    || (maxAgeMillis > 0 && mayHaveLength(segment, offset, timeMicros - maxAgeMillis * 1000 + SegmentHistory.CLOCK_TOLERANCE_MICROS));
+                    || (maxAgeMillis > 0
+                            && mayHaveLength(
+                                    segment,
+                                    offset,
+                                    timeMicros - maxAgeMillis * 1000 + SegmentHistory.CLOCK_TOLERANCE_MICROS));
         }
         return cause instanceof Request.Truncate truncate && truncate.offset() >= offset;
     }
 
     private static boolean mayHaveLength(SegmentHistory segment, long length, long timeMicros) {
         return segment.findAppendBelow(length)
-                .map(append -> append.firstAttempt().startMicros() <= timeMicros && (append.getEndOffset() >= length || wasLengthObserved(segment, length)))
+                .map(append -> append.firstAttempt().startMicros() <= timeMicros
+                        && (append.getEndOffset() >= length || wasLengthObserved(segment, length)))
                 .orElseGet(() -> wasLengthObserved(segment, length));
     }
 
     private static boolean wasLengthObserved(SegmentHistory segment, long length) {
-        return segment.calls.stream().anyMatch(call -> call.result() instanceof Result.Description description && description.length() >= length);
+        return segment.calls.stream()
+                .anyMatch(call ->
+                        call.result() instanceof Result.Description description && description.length() >= length);
     }
 }

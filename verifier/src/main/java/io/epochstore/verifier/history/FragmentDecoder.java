@@ -45,7 +45,9 @@ public final class FragmentDecoder {
     private void addWord(int payloadId, int payloadOffset) {
         Fragment last = fragments.isEmpty() ? null : fragments.getLast();
         if (last != null && last.payloadId() == payloadId && last.payloadOffset() + last.length() == payloadOffset) {
-            fragments.set(fragments.size() - 1, new Fragment(payloadId, last.payloadOffset(), last.length() + Payload.WORD_BYTES));
+            fragments.set(
+                    fragments.size() - 1,
+                    new Fragment(payloadId, last.payloadOffset(), last.length() + Payload.WORD_BYTES));
         } else {
             fragments.add(new Fragment(payloadId, payloadOffset, Payload.WORD_BYTES));
         }

@@ -34,7 +34,8 @@ public final class HistoryFile implements AutoCloseable {
 
     /** Opens a finished history for further calls, whose times follow all recorded ones. */
     public static HistoryFile openForAppend(Path path) throws IOException {
-        long lastMicros = readCalls(path).stream().mapToLong(Call::endMicros).max().orElse(0);
+        long lastMicros =
+                readCalls(path).stream().mapToLong(Call::endMicros).max().orElse(0);
         return new HistoryFile(Files.newBufferedWriter(path, StandardOpenOption.APPEND), lastMicros + 1);
     }
 
@@ -50,7 +51,9 @@ public final class HistoryFile implements AutoCloseable {
 
     /** Records a call that ends now. */
     public void addCall(String client, long startMicros, long segmentId, Request request, Result result) {
-        long resolvedId = segmentId == Call.NO_SEGMENT && result instanceof Result.Description description ? description.segmentId() : segmentId;
+        long resolvedId = segmentId == Call.NO_SEGMENT && result instanceof Result.Description description
+                ? description.segmentId()
+                : segmentId;
         var call = new Call(client, startMicros, getTimeMicros(), resolvedId, request, result);
         try {
             output.write(JSON.writeValueAsString(call) + "\n");

@@ -22,7 +22,8 @@ public final class FinalReader {
 
     private FinalReader() {}
 
-    public static void readSegments(List<String> addresses, Path historyPath) throws IOException, InterruptedException, ExecutionException {
+    public static void readSegments(List<String> addresses, Path historyPath)
+            throws IOException, InterruptedException, ExecutionException {
         Set<String> names = new TreeSet<>();
         for (Call call : HistoryFile.readCalls(historyPath)) {
             if (call.request() instanceof Request.Create(String name)) {
@@ -32,14 +33,19 @@ public final class FinalReader {
         try (HistoryFile history = HistoryFile.openForAppend(historyPath);
                 var client = new RecordingClient(Call.READ_BACK_CLIENT, new ClientConfig(addresses), history)) {
             // Without a retention policy, the start offset is constant during the reads.
-            Tasks.runForEach(names, CONCURRENCY, name -> client.findSegment(name)
-                    .flatMap(segment -> client.setRetention(segment.segmentId(), RetentionPolicy.KEEP_ALL))
-                    .ifPresent(segment -> readSegment(client, segment)));
+            Tasks.runForEach(
+                    names,
+                    CONCURRENCY,
+                    name -> client.findSegment(name)
+                            .flatMap(segment -> client.setRetention(segment.segmentId(), RetentionPolicy.KEEP_ALL))
+                            .ifPresent(segment -> readSegment(client, segment)));
         }
     }
 
     private static void readSegment(RecordingClient client, Result.Description segment) {
-        for (long offset = Payload.alignOffset(segment.startOffset()); offset < segment.length(); offset += READ_BYTES) {
+        for (long offset = Payload.alignOffset(segment.startOffset());
+                offset < segment.length();
+                offset += READ_BYTES) {
             client.readRange(segment.segmentId(), offset, READ_BYTES);
         }
     }

@@ -47,20 +47,35 @@ final class RawClient implements AutoCloseable {
     RawClient(String address, HistoryFile history) {
         this.name = Call.RAW_CLIENT_PREFIX + address;
         this.history = history;
-        this.channel = Grpc.newChannelBuilder(address, InsecureChannelCredentials.create()).disableRetry().build();
+        this.channel = Grpc.newChannelBuilder(address, InsecureChannelCredentials.create())
+                .disableRetry()
+                .build();
     }
 
     void findSegment(String segmentName) {
         recordCall(Call.NO_SEGMENT, new Request.Lookup(segmentName), () -> {
-            SegmentResponse response = createStub().getSegmentInfo(GetSegmentInfoRequest.newBuilder().setName(segmentName).build());
+            SegmentResponse response = createStub()
+                    .getSegmentInfo(GetSegmentInfoRequest.newBuilder()
+                            .setName(segmentName)
+                            .build());
             SegmentDescription segment = response.getSegment();
-            return response.hasError() ? classifyError(response.getError())
-                    : new Result.Description(segment.getSegmentId(), segment.getName(), segment.getStartOffset(), segment.getLength(), segment.getSealed());
+            return response.hasError()
+                    ? classifyError(response.getError())
+                    : new Result.Description(
+                            segment.getSegmentId(),
+                            segment.getName(),
+                            segment.getStartOffset(),
+                            segment.getLength(),
+                            segment.getSealed());
         });
     }
 
     void readRange(long segmentId, long offset, int maxLength) {
-        ReadRequest request = ReadRequest.newBuilder().setSegmentId(segmentId).setOffset(offset).setMaxLength(maxLength).build();
+        ReadRequest request = ReadRequest.newBuilder()
+                .setSegmentId(segmentId)
+                .setOffset(offset)
+                .setMaxLength(maxLength)
+                .build();
         recordCall(segmentId, new Request.Read(offset, maxLength), () -> {
             var decoder = new FragmentDecoder(offset);
             for (ReadResponse response : ImmutableList.copyOf(createStub().read(request))) {
@@ -75,10 +90,15 @@ final class RawClient implements AutoCloseable {
 
     /** Returns the new generation, or empty after a failure. */
     OptionalLong openWriter(long segmentId, UUID writerId) {
-        var item = OpenWriterItem.newBuilder().setSegmentId(segmentId).setWriterIdHigh(writerId.getMostSignificantBits()).setWriterIdLow(writerId.getLeastSignificantBits());
+        var item = OpenWriterItem.newBuilder()
+                .setSegmentId(segmentId)
+                .setWriterIdHigh(writerId.getMostSignificantBits())
+                .setWriterIdLow(writerId.getLeastSignificantBits());
         var generation = new AtomicLong();
         Result result = recordCall(segmentId, new Request.OpenWriter(writerId), () -> {
-            OpenWriterReply reply = createStub().openWriter(OpenWriterRequest.newBuilder().addWriters(item).build()).getReplies(0);
+            OpenWriterReply reply = createStub()
+                    .openWriter(OpenWriterRequest.newBuilder().addWriters(item).build())
+                    .getReplies(0);
             generation.set(reply.getGeneration());
             return reply.hasError() ? classifyError(reply.getError()) : new Result.Opened(reply.getLastSequence());
         });
@@ -96,10 +116,16 @@ final class RawClient implements AutoCloseable {
                 .setAcknowledgedSequence(Math.max(0, append.sequence() - RETAINED_SEQUENCE_COUNT))
                 .setLength(bytes.size())
                 .setCrc32C(Hashing.crc32c().hashBytes(bytes.toByteArray()).asInt());
-        AppendRequest request = AppendRequest.newBuilder().addAppends(header).setPayload(bytes).build();
+        AppendRequest request =
+                AppendRequest.newBuilder().addAppends(header).setPayload(bytes).build();
         return recordCall(segmentId, append, () -> {
             // A stream with one request and one response is a unary call on the wire.
-            AppendReply reply = ClientCalls.blockingUnaryCall(channel, SegmentServiceGrpc.getAppendMethod(), createStub().getCallOptions(), request).getReplies(0);
+            AppendReply reply = ClientCalls.blockingUnaryCall(
+                            channel,
+                            SegmentServiceGrpc.getAppendMethod(),
+                            createStub().getCallOptions(),
+                            request)
+                    .getReplies(0);
             return reply.hasError() ? classifyError(reply.getError()) : new Result.Offset(reply.getOffset());
         });
     }

@@ -26,6 +26,7 @@ import java.util.random.RandomGenerator;
 public final class Recorder implements AutoCloseable {
     /** Shorter than a failover, so that one client reports unknown outcomes. */
     private static final Duration SHORT_TIMEOUT = Duration.ofMillis(1500);
+
     private static final int MAX_READ_BYTES = 300_000 * Payload.WORD_BYTES;
 
     private final String prefix = "verify/" + UUID.randomUUID() + "/";
@@ -38,7 +39,14 @@ public final class Recorder implements AutoCloseable {
     private final List<RawClient> nodes;
     private final Writers writers;
 
-    private enum SegmentRole { KEEP_ALL, TRUNCATED, SIZE_RETENTION, AGE_RETENTION, RECREATED, CONDITIONAL }
+    private enum SegmentRole {
+        KEEP_ALL,
+        TRUNCATED,
+        SIZE_RETENTION,
+        AGE_RETENTION,
+        RECREATED,
+        CONDITIONAL
+    }
 
     /** One iteration of a worker, on a segment that it has just looked up. */
     private interface Step {
@@ -50,17 +58,23 @@ public final class Recorder implements AutoCloseable {
         this.seeds = new SplittableRandom(seed);
         this.clients = List.of(
                 new RecordingClient("default", new ClientConfig(addresses), history),
-                new RecordingClient("short-timeout", new ClientConfig(addresses).setRequestTimeout(SHORT_TIMEOUT), history));
-        this.nodes = addresses.stream().map(address -> new RawClient(address, history)).toList();
+                new RecordingClient(
+                        "short-timeout", new ClientConfig(addresses).setRequestTimeout(SHORT_TIMEOUT), history));
+        this.nodes = addresses.stream()
+                .map(address -> new RawClient(address, history))
+                .toList();
         this.writers = new Writers(history, tasks, running::get);
     }
 
     /** Records a workload on {@code segmentCount} segments for as long as {@code foreground} runs. */
-    public static void recordDuring(List<String> addresses, HistoryFile history, long seed, int segmentCount, TaskGroup.Task foreground) throws InterruptedException, ExecutionException {
+    public static void recordDuring(
+            List<String> addresses, HistoryFile history, long seed, int segmentCount, TaskGroup.Task foreground)
+            throws InterruptedException, ExecutionException {
         checkArgument(segmentCount > 0, "segmentCount %s is not positive", segmentCount);
         try (var recorder = new Recorder(addresses, history, seed)) {
             for (int index = 0; index < segmentCount; index++) {
-                recorder.startWorkers(recorder.prefix + index, SegmentRole.values()[index % SegmentRole.values().length]);
+                recorder.startWorkers(
+                        recorder.prefix + index, SegmentRole.values()[index % SegmentRole.values().length]);
             }
             foreground.run();
         }
@@ -87,17 +101,42 @@ public final class Recorder implements AutoCloseable {
     private void startWorkers(String name, SegmentRole role) {
         for (RecordingClient client : clients) {
             if (role == SegmentRole.CONDITIONAL) {
-                startWorker(client, name, 100, (segment, random) -> writers.appendConditionally(client, segment, random));
+                startWorker(
+                        client, name, 100, (segment, random) -> writers.appendConditionally(client, segment, random));
             } else {
-                startWorker(client, name, 100, (segment, random) -> writers.appendWithResends(client, segment.segmentId(), random));
-                startWorker(client, name, 1500, (segment, random) -> writers.appendWithSharedId(client, segment.segmentId(), random));
+                startWorker(
+                        client,
+                        name,
+                        100,
+                        (segment, random) -> writers.appendWithResends(client, segment.segmentId(), random));
+                startWorker(
+                        client,
+                        name,
+                        1500,
+                        (segment, random) -> writers.appendWithSharedId(client, segment.segmentId(), random));
             }
-            startWorker(client, name, 400, (segment, random) -> client.readRange(segment.segmentId(), chooseOffset(segment, random), (int) Payload.alignOffset(random.nextInt(MAX_READ_BYTES))));
-            startWorker(client, name, 1000, (segment, random) -> client.tailSegment(segment.segmentId(), chooseOffset(segment, random), Duration.ofMillis(random.nextInt(2000))));
+            startWorker(
+                    client,
+                    name,
+                    400,
+                    (segment, random) -> client.readRange(segment.segmentId(), chooseOffset(segment, random), (int)
+                            Payload.alignOffset(random.nextInt(MAX_READ_BYTES))));
+            startWorker(
+                    client,
+                    name,
+                    1000,
+                    (segment, random) -> client.tailSegment(
+                            segment.segmentId(),
+                            chooseOffset(segment, random),
+                            Duration.ofMillis(random.nextInt(2000))));
             startWorker(client, name, 3000, (segment, random) -> manageSegment(client, role, segment, random));
         }
         if (role != SegmentRole.CONDITIONAL) {
-            startWorker(clients.getFirst(), name, 100, (segment, random) -> writers.appendToAllNodes(nodes, segment.segmentId(), random));
+            startWorker(
+                    clients.getFirst(),
+                    name,
+                    100,
+                    (segment, random) -> writers.appendToAllNodes(nodes, segment.segmentId(), random));
         }
         startWorker(clients.getFirst(), name, 400, (segment, _) -> queryAllNodes(segment));
     }
@@ -115,7 +154,8 @@ public final class Recorder implements AutoCloseable {
         });
     }
 
-    private void manageSegment(RecordingClient client, SegmentRole role, Result.Description segment, RandomGenerator random) {
+    private void manageSegment(
+            RecordingClient client, SegmentRole role, Result.Description segment, RandomGenerator random) {
         long segmentId = segment.segmentId();
         switch (role) {
             case KEEP_ALL -> client.findOffset(segmentId, history.getTimeMicros() - random.nextLong(30_000_000));
@@ -143,11 +183,12 @@ public final class Recorder implements AutoCloseable {
 
     /** Returns a retained offset, or sometimes one that may be truncated or above the length. */
     private static long chooseOffset(Result.Description segment, RandomGenerator random) {
-        return Payload.alignOffset(switch (random.nextInt(8)) {
-            case 0 -> random.nextLong(segment.length() + 1);
-            case 1 -> segment.length() + random.nextInt(10_000);
-            case 2, 3 -> random.nextLong(segment.startOffset(), segment.length() + 1);
-            default -> Math.max(segment.startOffset(), segment.length() - random.nextInt(100_000));
-        });
+        return Payload.alignOffset(
+                switch (random.nextInt(8)) {
+                    case 0 -> random.nextLong(segment.length() + 1);
+                    case 1 -> segment.length() + random.nextInt(10_000);
+                    case 2, 3 -> random.nextLong(segment.startOffset(), segment.length() + 1);
+                    default -> Math.max(segment.startOffset(), segment.length() - random.nextInt(100_000));
+                });
     }
 }

@@ -51,11 +51,13 @@ final class RecordingClient implements AutoCloseable {
     }
 
     Optional<Result.Description> createSegment(String segmentName) {
-        return requestDescription(Call.NO_SEGMENT, new Request.Create(segmentName), () -> client.createSegment(segmentName));
+        return requestDescription(
+                Call.NO_SEGMENT, new Request.Create(segmentName), () -> client.createSegment(segmentName));
     }
 
     Optional<Result.Description> findSegment(String segmentName) {
-        return requestDescription(Call.NO_SEGMENT, new Request.Lookup(segmentName), () -> client.getSegmentInfo(segmentName));
+        return requestDescription(
+                Call.NO_SEGMENT, new Request.Lookup(segmentName), () -> client.getSegmentInfo(segmentName));
     }
 
     void sealSegment(long segmentId) {
@@ -67,29 +69,49 @@ final class RecordingClient implements AutoCloseable {
     }
 
     Optional<Result.Description> setRetention(long segmentId, RetentionPolicy policy) {
-        return requestDescription(segmentId, new Request.SetRetention(policy.maxAgeMillis(), policy.maxSizeBytes()), () -> client.setRetention(segmentId, policy));
+        return requestDescription(
+                segmentId,
+                new Request.SetRetention(policy.maxAgeMillis(), policy.maxSizeBytes()),
+                () -> client.setRetention(segmentId, policy));
     }
 
     void deleteSegment(long segmentId) {
-        recordCall(segmentId, new Request.Delete(), () -> client.deleteSegment(segmentId), _ -> new Result.Done()).join();
+        recordCall(segmentId, new Request.Delete(), () -> client.deleteSegment(segmentId), _ -> new Result.Done())
+                .join();
     }
 
     void findOffset(long segmentId, long timeMicros) {
         Instant time = Instant.ofEpochMilli(timeMicros / 1000);
-        recordCall(segmentId, new Request.FindOffset(timeMicros), () -> client.findOffset(segmentId, time), Result.Offset::new).join();
+        recordCall(
+                        segmentId,
+                        new Request.FindOffset(timeMicros),
+                        () -> client.findOffset(segmentId, time),
+                        Result.Offset::new)
+                .join();
     }
 
     void listSegments(String prefix) {
-        Supplier<List<Long>> listing = () -> client.listSegments(prefix).map(SegmentInfo::segmentId).toList();
-        recordCall(Call.NO_SEGMENT, new Request.ListSegments(), () -> CompletableFuture.supplyAsync(listing, Runnable::run), Result.SegmentIds::new).join();
+        Supplier<List<Long>> listing =
+                () -> client.listSegments(prefix).map(SegmentInfo::segmentId).toList();
+        recordCall(
+                        Call.NO_SEGMENT,
+                        new Request.ListSegments(),
+                        () -> CompletableFuture.supplyAsync(listing, Runnable::run),
+                        Result.SegmentIds::new)
+                .join();
     }
 
     void readRange(long segmentId, long offset, int maxLength) {
-        recordCall(segmentId, new Request.Read(offset, maxLength), () -> client.read(segmentId, offset, maxLength), bytes -> {
-            var decoder = new FragmentDecoder(offset);
-            decoder.addBytes(offset, bytes);
-            return decoder.toResult(false);
-        }).join();
+        recordCall(
+                        segmentId,
+                        new Request.Read(offset, maxLength),
+                        () -> client.read(segmentId, offset, maxLength),
+                        bytes -> {
+                            var decoder = new FragmentDecoder(offset);
+                            decoder.addBytes(offset, bytes);
+                            return decoder.toResult(false);
+                        })
+                .join();
     }
 
     /** Subscribes for {@code duration}, and then until the subscription has reached the segment's length. */
@@ -99,36 +121,60 @@ final class RecordingClient implements AutoCloseable {
         Subscription subscription = client.subscribe(segmentId, offset, decoder::addBytes, Thread::startVirtualThread);
         CompletableFuture<Long> completion = subscription.getCompletion();
         Tasks.waitUntil(duration, completion::isDone);
-        long length = requestDescription(segmentId, new Request.GetInfo(), () -> client.getSegmentInfo(segmentId)).map(Result.Description::length).orElse(0L);
+        long length = requestDescription(segmentId, new Request.GetInfo(), () -> client.getSegmentInfo(segmentId))
+                .map(Result.Description::length)
+                .orElse(0L);
         Tasks.waitUntil(TAIL_TIMEOUT, () -> completion.isDone() || decoder.getNextOffset() >= length);
         Future.State state = completion.state();
         subscription.close();
-        history.addCall(name, startMicros, segmentId, new Request.Tail(offset), decoder.toResult(state == Future.State.SUCCESS));
+        history.addCall(
+                name,
+                startMicros,
+                segmentId,
+                new Request.Tail(offset),
+                decoder.toResult(state == Future.State.SUCCESS));
         if (state == Future.State.FAILED) {
-            history.addCall(name, startMicros, segmentId, new Request.Tail(decoder.getNextOffset()), classifyFailure(completion.exceptionNow()));
+            history.addCall(
+                    name,
+                    startMicros,
+                    segmentId,
+                    new Request.Tail(decoder.getNextOffset()),
+                    classifyFailure(completion.exceptionNow()));
         }
     }
 
     /** Opens a writer at {@code firstSequence} or, if that is empty, after its last applied append. */
     Optional<Session> openWriter(long segmentId, UUID writerId, OptionalLong firstSequence) {
         var session = new AtomicReference<Session>();
-        recordCall(segmentId, new Request.OpenWriter(writerId),
-                () -> firstSequence.isPresent() ? client.resumeWriter(segmentId, writerId, firstSequence.getAsLong()) : client.openWriter(segmentId, writerId),
-                writer -> {
-                    session.set(new Session(writer, history.getTimeMicros()));
-                    return new Result.Opened(writer.getLastSequenceAtOpen());
-                }).join();
+        recordCall(
+                        segmentId,
+                        new Request.OpenWriter(writerId),
+                        () -> firstSequence.isPresent()
+                                ? client.resumeWriter(segmentId, writerId, firstSequence.getAsLong())
+                                : client.openWriter(segmentId, writerId),
+                        writer -> {
+                            session.set(new Session(writer, history.getTimeMicros()));
+                            return new Result.Opened(writer.getLastSequenceAtOpen());
+                        })
+                .join();
         return Optional.ofNullable(session.get());
     }
 
     /** Returns a future of whether the append was acknowledged. A session is confined to one thread. */
     CompletableFuture<Boolean> startAppend(Session session, Payload payload, long expectedOffset) {
         SegmentWriter writer = session.writer();
-        var request = new Request.Append(writer.getWriterId(), session.openedMicros(), writer.getNextSequence(), payload, expectedOffset);
+        var request = new Request.Append(
+                writer.getWriterId(), session.openedMicros(), writer.getNextSequence(), payload, expectedOffset);
         ByteString bytes = payload.encodeBytes();
-        return recordCall(writer.getSegmentId(), request,
-                () -> expectedOffset == Request.Append.ANY_OFFSET ? writer.append(bytes) : writer.appendAt(expectedOffset, bytes),
-                result -> result.offset() == AppendResult.UNKNOWN_OFFSET ? new Result.Done() : new Result.Offset(result.offset()))
+        return recordCall(
+                        writer.getSegmentId(),
+                        request,
+                        () -> expectedOffset == Request.Append.ANY_OFFSET
+                                ? writer.append(bytes)
+                                : writer.appendAt(expectedOffset, bytes),
+                        result -> result.offset() == AppendResult.UNKNOWN_OFFSET
+                                ? new Result.Done()
+                                : new Result.Offset(result.offset()))
                 .thenApply(result -> result instanceof Result.Offset || result instanceof Result.Done);
     }
 
@@ -137,18 +183,30 @@ final class RecordingClient implements AutoCloseable {
         client.abort();
     }
 
-    private Optional<Result.Description> requestDescription(long segmentId, Request request, Supplier<CompletableFuture<SegmentInfo>> operation) {
-        Result result = recordCall(segmentId, request, operation, info -> new Result.Description(info.segmentId(), info.name(), info.startOffset(), info.length(), info.sealed())).join();
+    private Optional<Result.Description> requestDescription(
+            long segmentId, Request request, Supplier<CompletableFuture<SegmentInfo>> operation) {
+        Result result = recordCall(
+                        segmentId,
+                        request,
+                        operation,
+                        info -> new Result.Description(
+                                info.segmentId(), info.name(), info.startOffset(), info.length(), info.sealed()))
+                .join();
         return result instanceof Result.Description description ? Optional.of(description) : Optional.empty();
     }
 
-    private <T> CompletableFuture<Result> recordCall(long segmentId, Request request, Supplier<CompletableFuture<T>> operation, Function<T, Result> converter) {
+    private <T> CompletableFuture<Result> recordCall(
+            long segmentId, Request request, Supplier<CompletableFuture<T>> operation, Function<T, Result> converter) {
         long startMicros = history.getTimeMicros();
-        return operation.get().handleAsync((value, failure) -> {
-            Result result = failure == null ? converter.apply(value) : classifyFailure(failure);
-            history.addCall(name, startMicros, segmentId, request, result);
-            return result;
-        }, Thread::startVirtualThread);
+        return operation
+                .get()
+                .handleAsync(
+                        (value, failure) -> {
+                            Result result = failure == null ? converter.apply(value) : classifyFailure(failure);
+                            history.addCall(name, startMicros, segmentId, request, result);
+                            return result;
+                        },
+                        Thread::startVirtualThread);
     }
 
     private static Result classifyFailure(Throwable failure) {

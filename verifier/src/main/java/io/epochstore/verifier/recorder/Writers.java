@@ -75,14 +75,16 @@ final class Writers {
 
     void appendConditionally(RecordingClient client, Result.Description segment, RandomGenerator random) {
         client.openWriter(segment.segmentId(), UUID.randomUUID(), OptionalLong.empty())
-                .ifPresent(session -> client.startAppend(session, createPayload(random), segment.length()).join());
+                .ifPresent(session -> client.startAppend(session, createPayload(random), segment.length())
+                        .join());
     }
 
     /** Sends each append to every node, and continues when one acknowledges it. A stale owner gets valid sequences. */
     void appendToAllNodes(List<RawClient> nodes, long segmentId, RandomGenerator random) throws InterruptedException {
         UUID writerId = UUID.randomUUID();
         var generation = new CompletableFuture<Long>();
-        nodes.forEach(node -> tasks.startTask("raw open", () -> node.openWriter(segmentId, writerId).ifPresent(generation::complete)));
+        nodes.forEach(node -> tasks.startTask(
+                "raw open", () -> node.openWriter(segmentId, writerId).ifPresent(generation::complete)));
         if (!Tasks.waitUntil(RESEND_INTERVAL.multipliedBy(2), generation::isDone)) {
             return;
         }
@@ -104,8 +106,11 @@ final class Writers {
         }
     }
 
-    private static List<CompletableFuture<Boolean>> startBatch(RecordingClient client, RecordingClient.Session session, List<Payload> batch) {
-        return batch.stream().map(payload -> client.startAppend(session, payload, Request.Append.ANY_OFFSET)).toList();
+    private static List<CompletableFuture<Boolean>> startBatch(
+            RecordingClient client, RecordingClient.Session session, List<Payload> batch) {
+        return batch.stream()
+                .map(payload -> client.startAppend(session, payload, Request.Append.ANY_OFFSET))
+                .toList();
     }
 
     /** Waits for every result, and returns whether all are acknowledgements. */
@@ -114,11 +119,14 @@ final class Writers {
     }
 
     private List<Payload> createBatch(RandomGenerator random) {
-        return Stream.generate(() -> createPayload(random)).limit(1 + random.nextLong(MAX_PIPELINE_DEPTH)).toList();
+        return Stream.generate(() -> createPayload(random))
+                .limit(1 + random.nextLong(MAX_PIPELINE_DEPTH))
+                .toList();
     }
 
     private Payload createPayload(RandomGenerator random) {
-        int wordCount = random.nextInt(1000) == 0 ? LARGE_WORD_COUNT : (int) Math.pow(MAX_WORD_COUNT, random.nextDouble());
+        int wordCount =
+                random.nextInt(1000) == 0 ? LARGE_WORD_COUNT : (int) Math.pow(MAX_WORD_COUNT, random.nextDouble());
         return new Payload(lastPayloadId.incrementAndGet(), wordCount * Payload.WORD_BYTES);
     }
 }

@@ -52,13 +52,16 @@ public final class BackpressureScenario implements AutoCloseable {
     private long acceptedBytes;
 
     private BackpressureScenario(Path directory, int nodeCount, int nodeCores, Consumer<String> progress) {
-        this.cluster = LocalCluster.start(new ClusterSpec(directory, ScenarioCluster.EMULATOR, nodeCount, CONTAINER_COUNT, 0, nodeCores, false));
-        this.emulator = new EmulatorClient(URI.create("http://" + cluster.getEmulatorAddress().orElseThrow()));
+        this.cluster = LocalCluster.start(
+                new ClusterSpec(directory, ScenarioCluster.EMULATOR, nodeCount, CONTAINER_COUNT, 0, nodeCores, false));
+        this.emulator = new EmulatorClient(
+                URI.create("http://" + cluster.getEmulatorAddress().orElseThrow()));
         this.progress = progress;
     }
 
     /** Runs two nodes on a store that answers 503 for half of {@code duration}, and then nothing for the other half. */
-    public static void measureOutage(Path directory, Duration duration, Consumer<String> progress) throws InterruptedException {
+    public static void measureOutage(Path directory, Duration duration, Consumer<String> progress)
+            throws InterruptedException {
         try (var scenario = new BackpressureScenario(directory, 2, 0, progress)) {
             double rate = 2 * NOMINAL_NODE_BYTES_PER_SECOND;
             scenario.openWriters(duration);
@@ -76,7 +79,8 @@ public final class BackpressureScenario implements AutoCloseable {
     }
 
     /** Measures the capacity of one node on one core, and then offers three times that for {@code duration}. */
-    public static void measureOverload(Path directory, Duration duration, Consumer<String> progress) throws InterruptedException {
+    public static void measureOverload(Path directory, Duration duration, Consumer<String> progress)
+            throws InterruptedException {
         try (var scenario = new BackpressureScenario(directory, 1, 1, progress)) {
             scenario.openWriters(duration);
             scenario.offerLoad("baseline", NOMINAL_NODE_BYTES_PER_SECOND, BASELINE_DURATION);
@@ -99,9 +103,14 @@ public final class BackpressureScenario implements AutoCloseable {
         // Retention bounds the emulator's memory.
         RetentionPolicy retention = RetentionPolicy.ofMaxSize(4_000_000);
         for (int count = 0; count < CLIENT_COUNT; count++) {
-            EpochstoreClient client = EpochstoreClient.connect(new ClientConfig(cluster.getNodeAddresses()).setRequestTimeout(faultDuration.plus(DRAIN_TIMEOUT)));
+            EpochstoreClient client = EpochstoreClient.connect(
+                    new ClientConfig(cluster.getNodeAddresses()).setRequestTimeout(faultDuration.plus(DRAIN_TIMEOUT)));
             clients.add(client);
-            List<CompletableFuture<SegmentWriter>> opened = Stream.generate(() -> client.createSegment(UUID.randomUUID().toString(), retention).thenCompose(segment -> client.openWriter(segment.segmentId()))).limit(WRITERS_PER_CLIENT).toList();
+            List<CompletableFuture<SegmentWriter>> opened = Stream.generate(
+                            () -> client.createSegment(UUID.randomUUID().toString(), retention)
+                                    .thenCompose(segment -> client.openWriter(segment.segmentId())))
+                    .limit(WRITERS_PER_CLIENT)
+                    .toList();
             opened.forEach(writer -> writers.add(writer.join()));
         }
     }
@@ -113,7 +122,8 @@ public final class BackpressureScenario implements AutoCloseable {
         long initialBytes = acknowledgedBytes.sum();
         Stopwatch stopwatch = Stopwatch.createStarted();
         for (long index = 0; stopwatch.elapsed().compareTo(duration) < 0; index++) {
-            Thread.sleep(Duration.ofNanos((long) (1e9 * index * PAYLOAD.size() / bytesPerSecond)).minus(stopwatch.elapsed()));
+            Thread.sleep(Duration.ofNanos((long) (1e9 * index * PAYLOAD.size() / bytesPerSecond))
+                    .minus(stopwatch.elapsed()));
             writers.get((int) (index % writers.size())).tryAppend(PAYLOAD).ifPresent(result -> {
                 acceptedBytes += PAYLOAD.size();
                 result.thenRun(() -> acknowledgedBytes.add(PAYLOAD.size()));
@@ -121,9 +131,16 @@ public final class BackpressureScenario implements AutoCloseable {
         }
         double seconds = stopwatch.elapsed().toNanos() / 1e9;
         double acknowledgedRate = (acknowledgedBytes.sum() - initialBytes) / seconds;
-        progress.accept(String.format(Locale.ROOT, "%s: %.0f s, offered %.0f MB/s, acknowledged %.0f MB/s, backlog %.0f MB, %.0f store requests/s, peak RSS %.0f MB",
-                phase, seconds, bytesPerSecond / 1e6, acknowledgedRate / 1e6, (acceptedBytes - acknowledgedBytes.sum()) / 1e6,
-                (countStoreRequests() - initialRequestCount) / seconds, cluster.sampleNodeUsage().peakRssBytes() / 1e6));
+        progress.accept(String.format(
+                Locale.ROOT,
+                "%s: %.0f s, offered %.0f MB/s, acknowledged %.0f MB/s, backlog %.0f MB, %.0f store requests/s, peak RSS %.0f MB",
+                phase,
+                seconds,
+                bytesPerSecond / 1e6,
+                acknowledgedRate / 1e6,
+                (acceptedBytes - acknowledgedBytes.sum()) / 1e6,
+                (countStoreRequests() - initialRequestCount) / seconds,
+                cluster.sampleNodeUsage().peakRssBytes() / 1e6));
         checkProcesses();
         return acknowledgedRate;
     }
@@ -134,8 +151,15 @@ public final class BackpressureScenario implements AutoCloseable {
         checkProcesses();
         checkState(drained, "only %s of %s accepted bytes were acknowledged", acknowledgedBytes, acceptedBytes);
         progress.accept("backlog drained in " + stopwatch);
-        long storedBytes = clients.getFirst().listSegments("").mapToLong(SegmentInfo::length).sum();
-        checkState(storedBytes == acceptedBytes, "segments have %s bytes, but %s were acknowledged", storedBytes, acceptedBytes);
+        long storedBytes = clients.getFirst()
+                .listSegments("")
+                .mapToLong(SegmentInfo::length)
+                .sum();
+        checkState(
+                storedBytes == acceptedBytes,
+                "segments have %s bytes, but %s were acknowledged",
+                storedBytes,
+                acceptedBytes);
     }
 
     private void checkProcesses() {
@@ -144,6 +168,8 @@ public final class BackpressureScenario implements AutoCloseable {
     }
 
     private long countStoreRequests() {
-        return emulator.getStatistics().traffic().stream().mapToLong(Traffic::requestCount).sum();
+        return emulator.getStatistics().traffic().stream()
+                .mapToLong(Traffic::requestCount)
+                .sum();
     }
 }

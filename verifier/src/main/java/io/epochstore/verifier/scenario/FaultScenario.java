@@ -35,7 +35,13 @@ public final class FaultScenario {
     /** Each group injects one fault at a time, in shuffled rounds. */
     private static final List<List<FaultKind>> FAULT_GROUPS = List.of(
             List.of(FaultKind.KILL, FaultKind.PAUSE, FaultKind.PARTITION, FaultKind.RESTART),
-            List.of(FaultKind.MOVE, FaultKind.MOVE, FaultKind.MOVE, FaultKind.MOVE, FaultKind.ZOOKEEPER_OUTAGE, FaultKind.ZOOKEEPER_DATA_LOSS),
+            List.of(
+                    FaultKind.MOVE,
+                    FaultKind.MOVE,
+                    FaultKind.MOVE,
+                    FaultKind.MOVE,
+                    FaultKind.ZOOKEEPER_OUTAGE,
+                    FaultKind.ZOOKEEPER_DATA_LOSS),
             List.copyOf(EnumSet.range(FaultKind.STORE_ERRORS, FaultKind.STORE_CORRUPT_READS)));
 
     private final LocalCluster cluster;
@@ -51,13 +57,20 @@ public final class FaultScenario {
     }
 
     /** Runs the scenario with its files in {@code directory}, and returns the path of the history. */
-    public static Path recordHistory(Path directory, long seed, int segmentCount, Duration duration) throws IOException, InterruptedException, ExecutionException {
+    public static Path recordHistory(Path directory, long seed, int segmentCount, Duration duration)
+            throws IOException, InterruptedException, ExecutionException {
         try (var cluster = new ScenarioCluster(directory, ScenarioCluster.EMULATOR, CONTAINER_COUNT)) {
             try (HistoryFile history = HistoryFile.create(cluster.historyPath);
                     EpochstoreClient client = cluster.startNodes();
-                    var emulator = new EmulatorClient(URI.create("http://" + cluster.processes.getEmulatorAddress().orElseThrow()))) {
+                    var emulator = new EmulatorClient(URI.create(
+                            "http://" + cluster.processes.getEmulatorAddress().orElseThrow()))) {
                 var scenario = new FaultScenario(cluster.processes, emulator, client.getAdmin(), history);
-                Recorder.recordDuring(cluster.processes.getNodeAddresses(), history, seed, segmentCount, () -> scenario.injectFaults(seed, duration));
+                Recorder.recordDuring(
+                        cluster.processes.getNodeAddresses(),
+                        history,
+                        seed,
+                        segmentCount,
+                        () -> scenario.injectFaults(seed, duration));
             }
             cluster.readFromFreshNodes();
             cluster.deleteSegmentsAndListKeys();
@@ -81,7 +94,12 @@ public final class FaultScenario {
                 long startMicros = history.getTimeMicros();
                 startMaintenance(random);
                 injectFault(kind, node, random);
-                history.addCall(Call.SCENARIO_CLIENT, startMicros, Call.NO_SEGMENT, new Request.InjectFault(kind, node.getAddress()), new Result.Done());
+                history.addCall(
+                        Call.SCENARIO_CLIENT,
+                        startMicros,
+                        Call.NO_SEGMENT,
+                        new Request.InjectFault(kind, node.getAddress()),
+                        new Result.Done());
             }
         });
     }
@@ -98,12 +116,27 @@ public final class FaultScenario {
             case MOVE -> moveContainers(random);
             case ZOOKEEPER_OUTAGE -> applyFault(zooKeeper::kill, duration, zooKeeper::restart);
             case ZOOKEEPER_DATA_LOSS -> zooKeeper.restartEmpty();
-            case STORE_ERRORS -> applyRule(FaultRule.of(new FaultAction.Fail(503)).withFraction(0.2), duration);
-            case STORE_LOST_RESPONSES -> applyRule(FaultRule.of(new FaultAction.LoseResponse()).withFraction(0.2), duration);
-            case STORE_UNREACHABLE -> applyRule(FaultRule.of(new FaultAction.Drop()).withClients(nodeIds), duration);
-            case STORE_LATE_WRITES -> applyRule(FaultRule.of(new FaultAction.Hold()).withClients(nodeIds).withOperations(Operation.PUT, Operation.DELETE).withFraction(0.3), duration);
-            case STORE_SHORT_READS -> applyRule(FaultRule.of(new FaultAction.ShortRead()).withFraction(0.2), duration);
-            case STORE_CORRUPT_READS -> applyRule(FaultRule.of(new FaultAction.CorruptRead()).withKeyPattern("/E\\d").withFraction(0.02), duration);
+            case STORE_ERRORS ->
+                applyRule(FaultRule.of(new FaultAction.Fail(503)).withFraction(0.2), duration);
+            case STORE_LOST_RESPONSES ->
+                applyRule(FaultRule.of(new FaultAction.LoseResponse()).withFraction(0.2), duration);
+            case STORE_UNREACHABLE ->
+                applyRule(FaultRule.of(new FaultAction.Drop()).withClients(nodeIds), duration);
+            case STORE_LATE_WRITES ->
+                applyRule(
+                        FaultRule.of(new FaultAction.Hold())
+                                .withClients(nodeIds)
+                                .withOperations(Operation.PUT, Operation.DELETE)
+                                .withFraction(0.3),
+                        duration);
+            case STORE_SHORT_READS ->
+                applyRule(FaultRule.of(new FaultAction.ShortRead()).withFraction(0.2), duration);
+            case STORE_CORRUPT_READS ->
+                applyRule(
+                        FaultRule.of(new FaultAction.CorruptRead())
+                                .withKeyPattern("/E\\d")
+                                .withFraction(0.02),
+                        duration);
             case ZOMBIE_PAUSE -> throw new IllegalArgumentException(kind + " belongs to ZombieScenario");
         }
     }
@@ -111,7 +144,8 @@ public final class FaultScenario {
     @SuppressWarnings("FutureReturnValueIgnored") // A concurrent fault may fail or delay the move.
     private void moveContainers(RandomGenerator random) throws InterruptedException {
         for (int count = 0; count < CONTAINER_COUNT; count++) {
-            admin.moveContainer(random.nextInt(CONTAINER_COUNT), chooseNode(random).getId());
+            admin.moveContainer(
+                    random.nextInt(CONTAINER_COUNT), chooseNode(random).getId());
             Thread.sleep(random.nextInt(500));
         }
     }
@@ -136,7 +170,8 @@ public final class FaultScenario {
         emulator.removeFault(faultId);
     }
 
-    private static void applyFault(Runnable injection, Duration duration, Runnable recovery) throws InterruptedException {
+    private static void applyFault(Runnable injection, Duration duration, Runnable recovery)
+            throws InterruptedException {
         injection.run();
         Thread.sleep(duration);
         recovery.run();

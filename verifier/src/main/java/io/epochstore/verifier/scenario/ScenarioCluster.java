@@ -45,20 +45,25 @@ final class ScenarioCluster implements AutoCloseable {
     /** Starts the store and ZooKeeper, but no node. */
     ScenarioCluster(Path directory, StoreSpec storeSpec, int containerCount) {
         historyPath = directory.resolve("history.jsonl");
-        processes = LocalCluster.startWithoutNodes(new ClusterSpec(directory, storeSpec, NODE_COUNT, containerCount, 0, 0, true));
+        processes = LocalCluster.startWithoutNodes(
+                new ClusterSpec(directory, storeSpec, NODE_COUNT, containerCount, 0, 0, true));
         if (storeSpec instanceof StoreSpec.Emulated) {
             System.setProperty("aws.accessKeyId", LocalCluster.EMULATOR_CREDENTIAL);
             System.setProperty("aws.secretAccessKey", LocalCluster.EMULATOR_CREDENTIAL);
         }
         Environment environment = SystemEnvironment.create();
-        stores = S3Stores.open(StoreUri.parseList(processes.getStoreUri()), environment, ByteBufAllocator.DEFAULT, "verifier");
+        stores = S3Stores.open(
+                StoreUri.parseList(processes.getStoreUri()), environment, ByteBufAllocator.DEFAULT, "verifier");
         store = new RetryingObjectStore(stores.getStore(), environment, RetryPolicy.BOUNDED);
     }
 
     /** Starts the nodes, and returns a client once every container serves. */
     EpochstoreClient startNodes() {
         // Nodes on a store that is in use would fence its owners, and the scenario ends by deleting all segments.
-        checkArgument(listKeys().stream().noneMatch(key -> key.contains("/epoch/")), "store %s is already in use", processes.getStoreUri());
+        checkArgument(
+                listKeys().stream().noneMatch(key -> key.contains("/epoch/")),
+                "store %s is already in use",
+                processes.getStoreUri());
         processes.startNodes();
         EpochstoreClient client = connectClient();
         // The listing waits for every container.
@@ -89,12 +94,21 @@ final class ScenarioCluster implements AutoCloseable {
     void deleteSegmentsAndListKeys() throws IOException, InterruptedException, ExecutionException {
         try (EpochstoreClient client = connectClient();
                 HistoryFile history = HistoryFile.openForAppend(historyPath)) {
-            Tasks.runForEach(client.listSegments("").toList(), 32, segment -> client.deleteSegment(segment.segmentId()).get());
-            Tasks.runForEach(IntStream.range(0, client.getContainerCount()).boxed().toList(), 32, containerId -> {
-                client.getAdmin().collectContainer(containerId).get();
-                client.getAdmin().auditContainer(containerId, 0).get();
-            });
-            history.addCall(Call.SCENARIO_CLIENT, history.getTimeMicros(), Call.NO_SEGMENT, new Request.ListObjects(), new Result.Keys(listKeys()));
+            Tasks.runForEach(
+                    client.listSegments("").toList(),
+                    32,
+                    segment -> client.deleteSegment(segment.segmentId()).get());
+            Tasks.runForEach(
+                    IntStream.range(0, client.getContainerCount()).boxed().toList(), 32, containerId -> {
+                        client.getAdmin().collectContainer(containerId).get();
+                        client.getAdmin().auditContainer(containerId, 0).get();
+                    });
+            history.addCall(
+                    Call.SCENARIO_CLIENT,
+                    history.getTimeMicros(),
+                    Call.NO_SEGMENT,
+                    new Request.ListObjects(),
+                    new Result.Keys(listKeys()));
         }
     }
 
@@ -108,6 +122,7 @@ final class ScenarioCluster implements AutoCloseable {
     }
 
     private EpochstoreClient connectClient() {
-        return EpochstoreClient.connect(new ClientConfig(processes.getNodeAddresses()).setMaintenanceTimeout(STEP_TIMEOUT));
+        return EpochstoreClient.connect(
+                new ClientConfig(processes.getNodeAddresses()).setMaintenanceTimeout(STEP_TIMEOUT));
     }
 }

@@ -92,7 +92,9 @@ final class UploadProxy implements AutoCloseable {
     private void serveConnection(Socket node) {
         try (node) {
             var input = new BufferedInputStream(node.getInputStream());
-            String head = readHead(input).replaceAll("(?im)^connection:.*\r\n", "").replace("\r\n\r\n", "\r\nConnection: close\r\n\r\n");
+            String head = readHead(input)
+                    .replaceAll("(?im)^connection:.*\r\n", "")
+                    .replace("\r\n\r\n", "\r\nConnection: close\r\n\r\n");
             Matcher length = CONTENT_LENGTH.matcher(head);
             byte[] body = new byte[length.find() ? Integer.parseInt(length.group(1)) : 0];
             ByteStreams.readFully(input, body);
@@ -100,7 +102,8 @@ final class UploadProxy implements AutoCloseable {
             Matcher put = PUT_KEY.matcher(head);
             String stalledNodeId = put.find() ? nodeIdByStalledKind.get(put.group(2)) : null;
             byte[] response = stalledNodeId != null && head.contains("app/" + stalledNodeId)
-                    ? sendStalled(request, body.length / 2, new Upload(put.group(2), put.group(1), new CompletableFuture<>()))
+                    ? sendStalled(
+                            request, body.length / 2, new Upload(put.group(2), put.group(1), new CompletableFuture<>()))
                     : sendRequest(request);
             node.getOutputStream().write(response);
         } catch (IOException | InterruptedException _) {
@@ -109,7 +112,8 @@ final class UploadProxy implements AutoCloseable {
     }
 
     /** If the store aborts the idle upload, it is sent again in full: the worst case is a chunk that does arrive. */
-    private byte[] sendStalled(byte[] request, int withheldBytes, Upload upload) throws IOException, InterruptedException {
+    private byte[] sendStalled(byte[] request, int withheldBytes, Upload upload)
+            throws IOException, InterruptedException {
         byte[] response;
         try (var socket = new Socket(store.getHost(), store.getPort())) {
             socket.getOutputStream().write(request, 0, request.length - withheldBytes);
@@ -143,7 +147,9 @@ final class UploadProxy implements AutoCloseable {
 
     /** Returns 0 if {@code response} has no status. */
     private static int parseStatus(byte[] response) {
-        return response.length < STATUS_PREFIX_BYTES ? 0 : Integer.parseInt(new String(response, STATUS_PREFIX_BYTES - 3, 3, ISO_8859_1));
+        return response.length < STATUS_PREFIX_BYTES
+                ? 0
+                : Integer.parseInt(new String(response, STATUS_PREFIX_BYTES - 3, 3, ISO_8859_1));
     }
 
     private static String readHead(InputStream input) throws IOException {

@@ -46,7 +46,12 @@ public final class ZombieScenario {
     private final HistoryFile history;
     private final Consumer<String> progress;
 
-    private ZombieScenario(ScenarioCluster cluster, UploadProxy proxy, EpochstoreClient client, HistoryFile history, Consumer<String> progress) {
+    private ZombieScenario(
+            ScenarioCluster cluster,
+            UploadProxy proxy,
+            EpochstoreClient client,
+            HistoryFile history,
+            Consumer<String> progress) {
         this.cluster = cluster;
         this.proxy = proxy;
         this.client = client;
@@ -59,11 +64,13 @@ public final class ZombieScenario {
      *
      * @param storeUri an empty location with an HTTP endpoint, or null for the emulator
      */
-    public static Path recordHistory(Path directory, long seed, @Nullable String storeUri, Consumer<String> progress) throws IOException, InterruptedException, ExecutionException {
+    public static Path recordHistory(Path directory, long seed, @Nullable String storeUri, Consumer<String> progress)
+            throws IOException, InterruptedException, ExecutionException {
         if (storeUri != null) {
             parseEndpoint(storeUri);
         }
-        try (var cluster = new ScenarioCluster(directory, storeUri == null ? ScenarioCluster.EMULATOR : new StoreSpec.External(storeUri), 1)) {
+        try (var cluster = new ScenarioCluster(
+                directory, storeUri == null ? ScenarioCluster.EMULATOR : new StoreSpec.External(storeUri), 1)) {
             String directUri = cluster.processes.getStoreUri();
             URI endpoint = parseEndpoint(directUri);
             try (var proxy = new UploadProxy(endpoint)) {
@@ -71,7 +78,8 @@ public final class ZombieScenario {
                 try (HistoryFile history = HistoryFile.create(cluster.historyPath);
                         EpochstoreClient client = cluster.startNodes()) {
                     var scenario = new ZombieScenario(cluster, proxy, client, history, progress);
-                    Recorder.recordDuring(cluster.processes.getNodeAddresses(), history, seed, SEGMENT_COUNT, scenario::runSteps);
+                    Recorder.recordDuring(
+                            cluster.processes.getNodeAddresses(), history, seed, SEGMENT_COUNT, scenario::runSteps);
                 }
                 cluster.readFromFreshNodes();
                 cluster.deleteSegmentsAndListKeys();
@@ -99,7 +107,12 @@ public final class ZombieScenario {
             moveContainerTwice(zombie);
             progress.accept("moved twice and collected after " + pause);
             Thread.sleep(MIN_PAUSE.minus(pause.elapsed()));
-            history.addCall(Call.SCENARIO_CLIENT, startMicros, Call.NO_SEGMENT, new Request.InjectFault(FaultKind.ZOMBIE_PAUSE, zombie.getAddress()), new Result.Done());
+            history.addCall(
+                    Call.SCENARIO_CLIENT,
+                    startMicros,
+                    Call.NO_SEGMENT,
+                    new Request.InjectFault(FaultKind.ZOMBIE_PAUSE, zombie.getAddress()),
+                    new Result.Done());
         } finally {
             proxy.releaseUploads();
             zombie.resume();
@@ -115,7 +128,10 @@ public final class ZombieScenario {
         client.getAdmin().compactContainer(CONTAINER_ID);
         awaitStalledUploads("segment", 1);
         long length = getMaxSegmentLength();
-        checkState(length < CHECKPOINT_SEGMENT_CHUNK_BYTES, "segment length %s permits a segment chunk from a checkpoint", length);
+        checkState(
+                length < CHECKPOINT_SEGMENT_CHUNK_BYTES,
+                "segment length %s permits a segment chunk from a checkpoint",
+                length);
         proxy.stallUploads(owner.getId(), "pack");
         awaitStep("an append for the checkpoint", () -> getMaxSegmentLength() > length);
         client.getAdmin().collectContainer(CONTAINER_ID);
@@ -126,7 +142,12 @@ public final class ZombieScenario {
     }
 
     private void awaitStalledUploads(String kind, int count) throws InterruptedException {
-        awaitStep(count + " stalled " + kind + " uploads", () -> proxy.getStalledUploads().stream().filter(upload -> upload.kind().equals(kind)).count() >= count);
+        awaitStep(
+                count + " stalled " + kind + " uploads",
+                () -> proxy.getStalledUploads().stream()
+                                .filter(upload -> upload.kind().equals(kind))
+                                .count()
+                        >= count);
     }
 
     private void moveContainerTwice(LocalNode zombie) throws InterruptedException, ExecutionException {
@@ -134,7 +155,9 @@ public final class ZombieScenario {
         client.getAdmin().collectContainer(CONTAINER_ID).get();
         List<LocalNode> targets = new ArrayList<>(cluster.processes.getNodes());
         targets.removeAll(List.of(zombie, findOwner()));
-        client.getAdmin().moveContainer(CONTAINER_ID, targets.getFirst().getId()).get();
+        client.getAdmin()
+                .moveContainer(CONTAINER_ID, targets.getFirst().getId())
+                .get();
         client.getAdmin().collectContainer(CONTAINER_ID).get();
     }
 
@@ -143,7 +166,8 @@ public final class ZombieScenario {
         Set<String> kinds = new TreeSet<>();
         for (UploadProxy.Upload upload : proxy.getStalledUploads()) {
             awaitStep("the upload of " + upload.key(), upload.status()::isDone);
-            progress.accept("PUT %s was in flight and finished with status %s".formatted(upload.key(), upload.status().join()));
+            progress.accept("PUT %s was in flight and finished with status %s"
+                    .formatted(upload.key(), upload.status().join()));
             if (upload.status().join() == UploadProxy.CREATED_STATUS) {
                 keys.add(upload.key());
                 kinds.add(upload.kind());
@@ -161,8 +185,12 @@ public final class ZombieScenario {
     }
 
     private LocalNode findOwner() {
-        String nodeId = client.getAdmin().getTopology().join().getRoutes(CONTAINER_ID).getNodeId();
-        return cluster.processes.getNodes().stream().filter(node -> node.getId().equals(nodeId)).findAny().orElseThrow();
+        String nodeId =
+                client.getAdmin().getTopology().join().getRoutes(CONTAINER_ID).getNodeId();
+        return cluster.processes.getNodes().stream()
+                .filter(node -> node.getId().equals(nodeId))
+                .findAny()
+                .orElseThrow();
     }
 
     private long getMaxSegmentLength() {
@@ -170,6 +198,7 @@ public final class ZombieScenario {
     }
 
     private static void awaitStep(String description, BooleanSupplier condition) throws InterruptedException {
-        checkState(Tasks.waitUntil(ScenarioCluster.STEP_TIMEOUT, condition), "timeout while waiting for %s", description);
+        checkState(
+                Tasks.waitUntil(ScenarioCluster.STEP_TIMEOUT, condition), "timeout while waiting for %s", description);
     }
 }

@@ -36,7 +36,8 @@ class CheckReportTest {
     private static final long SECOND_MICROS = 1_000_000;
     private static final Result DONE = new Result.Done();
     private static final Result UNKNOWN = new Result.Unknown("");
-    private static final List<String> PERMANENT_KEYS = List.of("c0/epoch/E2", "c0/epoch/E1", "c0/E1/log/O5", "c0/E1/journal/O2");
+    private static final List<String> PERMANENT_KEYS =
+            List.of("c0/epoch/E2", "c0/epoch/E1", "c0/E1/log/O5", "c0/E1/journal/O2");
 
     private final List<Call> calls = new ArrayList<>();
     private long timeMicros;
@@ -66,16 +67,25 @@ class CheckReportTest {
 
         Path path = directory.resolve("history.jsonl");
         try (HistoryFile file = HistoryFile.create(path)) {
-            calls.forEach(call -> file.addCall(call.client(), call.startMicros(), call.segmentId(), call.request(), call.result()));
+            calls.forEach(call ->
+                    file.addCall(call.client(), call.startMicros(), call.segmentId(), call.request(), call.result()));
         }
-        assertThat(HistoryFile.readCalls(path)).usingRecursiveFieldByFieldElementComparatorIgnoringFields("endMicros").isEqualTo(calls);
+        assertThat(HistoryFile.readCalls(path))
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("endMicros")
+                .isEqualTo(calls);
     }
 
     @Test
     void concurrentReadMayMissAnAppend() {
         long startMicros = timeMicros;
         addAppend(3, new Result.Offset(28));
-        calls.add(new Call("other", startMicros, timeMicros + 1, SEGMENT_ID, new Request.GetInfo(), describeSegment(0, 28, false)));
+        calls.add(new Call(
+                "other",
+                startMicros,
+                timeMicros + 1,
+                SEGMENT_ID,
+                new Request.GetInfo(),
+                describeSegment(0, 28, false)));
         addReadBack(0, 42, 1, 2, 3);
         assertThat(findViolations()).isEmpty();
     }
@@ -95,7 +105,10 @@ class CheckReportTest {
 
     @Test
     void detectsEveryInvertedBit() {
-        byte[] bytes = new Payload(1, LENGTH).encodeBytes().concat(new Payload(2, LENGTH).encodeBytes()).toByteArray();
+        byte[] bytes = new Payload(1, LENGTH)
+                .encodeBytes()
+                .concat(new Payload(2, LENGTH).encodeBytes())
+                .toByteArray();
         assertThat(decodeBytes(bytes)).isEqualTo(createData(0, 1, 2));
         for (int bitIndex = 0; bitIndex < bytes.length * 8; bitIndex++) {
             byte[] corrupt = bytes.clone();
@@ -137,7 +150,8 @@ class CheckReportTest {
         addCall(new Request.GetInfo(), describeSegment(0, 14, false));
         addCall(new Request.Read(0, 700), createData(0, 1));
         addCall(new Request.Read(28, 700), createRefusal(ErrorReason.OFFSET_OUT_OF_RANGE));
-        assertThat(findViolations().get(LengthsAreLinearizable.class.getSimpleName())).hasSize(3);
+        assertThat(findViolations().get(LengthsAreLinearizable.class.getSimpleName()))
+                .hasSize(3);
     }
 
     @Test
@@ -192,7 +206,8 @@ class CheckReportTest {
         addCall("other", Call.NO_SEGMENT, new Request.Lookup("a"), createRefusal(ErrorReason.SEGMENT_NOT_FOUND));
         addCall("other", Call.NO_SEGMENT, new Request.ListSegments(), new Result.SegmentIds(List.of()));
         addCall("other", 8, new Request.Create("a"), new Result.Description(8, "a", 0, 0, false));
-        assertThat(findViolations().get(NamesResolveToLiveSegments.class.getSimpleName())).hasSize(3);
+        assertThat(findViolations().get(NamesResolveToLiveSegments.class.getSimpleName()))
+                .hasSize(3);
     }
 
     @Test
@@ -206,7 +221,8 @@ class CheckReportTest {
     @CsvSource({"0, 0, true", "60000, 0, true", "1000, 0, false", "0, 15, true", "0, 14, false"})
     void detectsEarlyRetention(long maxAgeMillis, long maxSizeBytes, boolean expectedViolation) {
         addCall(new Request.SetRetention(maxAgeMillis, maxSizeBytes), describeSegment(14, 28, false));
-        assertThat(findViolations().containsKey(TruncationIsExact.class.getSimpleName())).isEqualTo(expectedViolation);
+        assertThat(findViolations().containsKey(TruncationIsExact.class.getSimpleName()))
+                .isEqualTo(expectedViolation);
     }
 
     @Test
@@ -232,9 +248,16 @@ class CheckReportTest {
 
     @Test
     void detectsSlowCall() {
-        calls.add(new Call("other", 0, 31 * SECOND_MICROS, SEGMENT_ID, new Request.GetInfo(), new Result.NotApplied("")));
+        calls.add(
+                new Call("other", 0, 31 * SECOND_MICROS, SEGMENT_ID, new Request.GetInfo(), new Result.NotApplied("")));
         assertViolates(RequestsCompleteInBoundedTime.class, "31000 ms");
-        calls.add(new Call(Call.SCENARIO_CLIENT, 0, SECOND_MICROS / 2, Call.NO_SEGMENT, new Request.InjectFault(FaultKind.ZOOKEEPER_OUTAGE, ""), DONE));
+        calls.add(new Call(
+                Call.SCENARIO_CLIENT,
+                0,
+                SECOND_MICROS / 2,
+                Call.NO_SEGMENT,
+                new Request.InjectFault(FaultKind.ZOOKEEPER_OUTAGE, ""),
+                DONE));
         assertViolates(RequestsCompleteInBoundedTime.class, "30500 ms");
     }
 
@@ -253,12 +276,23 @@ class CheckReportTest {
     }
 
     private void addAppend(int payloadId, Result result) {
-        addCall(new Request.Append(WRITER_ID, openedMicros, payloadId, new Payload(payloadId, LENGTH), Request.Append.ANY_OFFSET), result);
+        addCall(
+                new Request.Append(
+                        WRITER_ID, openedMicros, payloadId, new Payload(payloadId, LENGTH), Request.Append.ANY_OFFSET),
+                result);
     }
 
     private void addReadBack(long startOffset, long length, int... payloadIds) {
-        addCall(Call.READ_BACK_CLIENT, SEGMENT_ID, new Request.Lookup("a"), describeSegment(startOffset, length, false));
-        addCall(Call.READ_BACK_CLIENT, SEGMENT_ID, new Request.Read(startOffset, 700), createData(startOffset, payloadIds));
+        addCall(
+                Call.READ_BACK_CLIENT,
+                SEGMENT_ID,
+                new Request.Lookup("a"),
+                describeSegment(startOffset, length, false));
+        addCall(
+                Call.READ_BACK_CLIENT,
+                SEGMENT_ID,
+                new Request.Read(startOffset, 700),
+                createData(startOffset, payloadIds));
     }
 
     private void addListing(List<String> keys) {
@@ -283,7 +317,12 @@ class CheckReportTest {
     }
 
     private static Result createData(long offset, int... payloadIds) {
-        return new Result.Data(offset, IntStream.of(payloadIds).mapToObj(id -> new Fragment(id, 0, LENGTH)).toList(), false);
+        return new Result.Data(
+                offset,
+                IntStream.of(payloadIds)
+                        .mapToObj(id -> new Fragment(id, 0, LENGTH))
+                        .toList(),
+                false);
     }
 
     private static Result decodeBytes(byte[] bytes) {
