@@ -43,7 +43,7 @@ record CompactionPlanner(MetadataView rows, CompactionSettings settings, long ti
                 .limit(MAX_SCANNED_EXTENTS)
                 .toList();
         boolean includesPartialRun =
-                extents.size() < MAX_SCANNED_EXTENTS && (mode == Mode.ALL || packed.needsEviction(settings));
+                extents.size() < MAX_SCANNED_EXTENTS && (mode == Mode.ALL || packed.needsPartialChunk(settings));
         return ExtentGrouper.groupExtents(extents, minOffset, includesPartialRun, settings);
     }
 

@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param smallChunkBytes a segment chunk below this size may be merged with later bytes; a larger one is never rewritten
  * @param maxChunkTimeSpan the most commit time that compaction combines in one chunk; it bounds the error of the chunk's time index
  * @param maxPackAge the age at which a pack is emptied
- * @param minSparsePackAge the age from which slow segments are moved out of a mostly dead pack
+ * @param minSparsePackAge the age from which extents may leave a pack without filling a chunk
  * @param retentionHorizon bytes that retention will truncate within this time stay in their packs
  */
 public record CompactionSettings(

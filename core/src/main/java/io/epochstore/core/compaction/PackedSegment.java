@@ -1,5 +1,6 @@
 package io.epochstore.core.compaction;
 
+import io.epochstore.core.layout.Format;
 import java.time.Duration;
 
 /**
@@ -18,6 +19,8 @@ record PackedSegment(
         int extentCount,
         long ageMillis,
         boolean inSparsePack) {
+    private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+
     PackedSegment mergeWith(PackedSegment other) {
         return new PackedSegment(
                 segmentId,
@@ -32,16 +35,36 @@ record PackedSegment(
     boolean needsCompaction(CompactionSettings settings) {
         return packedBytes >= settings.targetChunkBytes()
                 || extentCount >= CompactionJob.MAX_INPUTS
-                || needsEviction(settings);
+                || needsPartialChunk(settings);
+    }
+
+    /** Returns whether the packed extents are compacted even if they do not fill a chunk. */
+    boolean needsPartialChunk(CompactionSettings settings) {
+        return needsEviction(settings) || isFirstChunkDue(settings);
     }
 
     /**
-     * Returns whether the segment must leave its packs even if it cannot fill a chunk.
+     * Segments that start together at equal rates would fill all their chunks together, so that the whole backlog is
+     * rewritten in one burst. A size for the first chunk that depends on the segment staggers all later chunks too.
+     * Fast segments are exempt, since their backlog is small.
+     */
+    private boolean isFirstChunkDue(CompactionSettings settings) {
+        // Multiples of the golden ratio spread consecutive serials evenly over the unit interval.
+        long serial = segmentId / Format.MAX_CONTAINERS;
+        double phase = (serial * GOLDEN_RATIO) % 1;
+        int minBytes = settings.smallChunkBytes();
+        return startOffset < minBytes
+                && endOffset >= minBytes + phase * (settings.targetChunkBytes() - minBytes)
+                && ageMillis >= settings.minSparsePackAge().toMillis();
+    }
+
+    /**
+     * Returns whether the segment keeps an old or mostly dead pack alive.
      *
      * <p>A sparse pack does not evict a segment that will fill a chunk in time anyway. Every pack becomes sparse as its
      * segments fill theirs, and each eviction makes younger packs sparser, so no chunk would reach its target size.
      */
-    boolean needsEviction(CompactionSettings settings) {
+    private boolean needsEviction(CompactionSettings settings) {
         return ageMillis >= settings.maxPackAge().toMillis()
                 || (inSparsePack && estimateGrowthBytes(settings.maxPackAge()) < settings.targetChunkBytes());
     }

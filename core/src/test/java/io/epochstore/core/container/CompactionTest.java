@@ -131,7 +131,9 @@ class CompactionTest {
             }
 
             Map<String, byte[]> objects = cluster.store.getBackingStore().getObjects();
+            // The first chunk of each segment is smaller on purpose.
             IntSummaryStatistics sizes = cluster.findKeys("/segment/").stream()
+                    .filter(key -> !key.contains("/O0-"))
                     .mapToInt(key -> Objects.requireNonNull(objects.get(key)).length)
                     .summaryStatistics();
             assertThat(sizes.getMin()).as(sizes.toString()).isBetween(60_000, 65_000);

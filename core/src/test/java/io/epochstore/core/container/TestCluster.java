@@ -79,7 +79,11 @@ final class TestCluster {
     }
 
     static void runScenario(ContainerConfig config, Consumer<TestCluster> scenario) {
-        for (int seed = 0; seed < SEED_COUNT; seed++) {
+        runScenario(config, SEED_COUNT, scenario);
+    }
+
+    static void runScenario(ContainerConfig config, int seedCount, Consumer<TestCluster> scenario) {
+        for (int seed = 0; seed < seedCount; seed++) {
             var simulation = new Simulation(seed);
             simulation.run(environment -> {
                 var cluster = new TestCluster(simulation, environment, config);
