@@ -52,12 +52,25 @@ public final class BenchCommand implements Callable<Integer> {
                     "Keeps the process logs in a new subdirectory of this one. By default only a failed run keeps them.")
     private @Nullable Path logDirectory;
 
+    /**
+     * Shows whether a long run levels off. Off by default because each sample lists the store and pauses the nodes for a
+     * full garbage collection, which distorts cost and latency. See journal/soak.md.
+     */
+    @Option(
+            names = "--series",
+            paramLabel = "FILE",
+            description = "Writes a time series of backlogs and memory as CSV.")
+    private @Nullable Path seriesFile;
+
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         Workload workload = workloadOptions.parseWorkload();
         PrintWriter errors = command.commandLine().getErr();
         try (var directory = new RunDirectory(logDirectory, errors)) {
             LocalBenchmark benchmark = new LocalBenchmark(workload, directory.getPath(), new ProgressPrinter(errors));
+            if (seriesFile != null) {
+                benchmark.setSeriesFile(seriesFile);
+            }
             Report report = storeUri == null ? benchmark.runOnEmulator() : benchmark.runOnStore(storeUri);
             directory.recordResult(report);
             return reportOptions.publishReport(report);

@@ -21,7 +21,9 @@ import io.epochstore.harness.trace.Interval;
 import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.trace.Violations;
 import io.epochstore.harness.workload.FaultType;
+import io.epochstore.harness.workload.SegmentPlan;
 import io.epochstore.harness.workload.Workload;
+import io.epochstore.protocol.v1.ContainerReport;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -106,6 +108,17 @@ final class ClusterRun implements AutoCloseable {
                 emulatorLoad,
                 cost,
                 violations.toSummary());
+    }
+
+    long measureRetainedBytes() {
+        return client.listSegments(SegmentPlan.NAME_PREFIX)
+                .mapToLong(segment -> segment.length() - segment.startOffset())
+                .sum();
+    }
+
+    List<ContainerReport> pollContainerReports() throws InterruptedException, ExecutionException {
+        monitor.pollAllNodes();
+        return monitor.getContainerReports();
     }
 
     @Override

@@ -24,6 +24,7 @@ import io.epochstore.harness.trace.ViolationKind;
 import io.epochstore.harness.workload.FaultType;
 import io.epochstore.harness.workload.Shard;
 import io.epochstore.harness.workload.Workload;
+import io.epochstore.harness.workload.WorkloadException;
 import io.epochstore.objectstore.s3.StoreUri;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -35,6 +36,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,12 +51,23 @@ public final class LocalBenchmark {
     private final Workload workload;
     private final Path directory;
     private final BenchmarkListener listener;
+    private @Nullable Path seriesFile;
 
     /** Creates a benchmark whose processes keep their logs and ZooKeeper's data in {@code directory}. */
     public LocalBenchmark(Workload workload, Path directory, BenchmarkListener listener) {
         this.workload = workload;
         this.directory = directory;
         this.listener = listener;
+    }
+
+    /** Makes the run write a time series of backlogs and memory to {@code file}, which is created now. */
+    public void setSeriesFile(Path file) throws IOException {
+        if (workload.historyChunksPerContainer() > 0) {
+            throw new WorkloadException(
+                    "each sample of a time series lists the store, so historyChunksPerContainer %d must be 0"
+                            .formatted(workload.historyChunksPerContainer()));
+        }
+        seriesFile = Files.writeString(file, "");
     }
 
     /** Runs on an emulator that holds its objects in memory. Sets this JVM's AWS credentials to the emulator's. */
@@ -108,7 +121,7 @@ public final class LocalBenchmark {
                 BenchmarkStore store = new BenchmarkStore(cluster.getStoreUri())) {
             Optional<History> history = preloadHistory(cluster, store, emulators);
             cluster.startNodes();
-            Measurement measurement = runLoad(cluster, emulators, history);
+            Measurement measurement = runLoad(cluster, store, emulators, history);
             JsonFiles.writeValue(directory.resolve("cluster-result.json"), measurement.cluster());
             return verifyRun(measurement, cluster, store, history);
         }
@@ -128,7 +141,8 @@ public final class LocalBenchmark {
         return Optional.of(history);
     }
 
-    private Measurement runLoad(LocalCluster cluster, Emulators emulators, Optional<History> history)
+    private Measurement runLoad(
+            LocalCluster cluster, BenchmarkStore store, Emulators emulators, Optional<History> history)
             throws InterruptedException, ExecutionException {
         List<String> addresses = cluster.getNodeAddresses();
         try (ClusterRun clusterRun = new ClusterRun(workload, addresses, emulators, Optional.of(cluster), listener);
@@ -144,7 +158,11 @@ public final class LocalBenchmark {
                     Interval.ofSeconds(RunClock.readMicros() + START_DELAY_MICROS, workload.durationSeconds());
             FutureTask<ShardTrace> load = new FutureTask<>(() -> generator.runMeasurement(window));
             Thread.startVirtualThread(load);
-            try (var _ = new ProgressReporter(generator, window, listener)) {
+            try (var _ = new ProgressReporter(generator, window, listener);
+                    var series = new SeriesRecorder(cluster, clusterRun, store)) {
+                if (seriesFile != null) {
+                    series.startRecording(window, seriesFile);
+                }
                 return new Measurement(clusterRun.runMeasurement(window, load::get), load.get());
             } finally {
                 load.cancel(true);

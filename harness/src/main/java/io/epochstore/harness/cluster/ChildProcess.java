@@ -24,6 +24,8 @@ final class ChildProcess {
     private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(10);
     private static final int REPORTED_LOG_LINES = 20;
     private static final Pattern PEAK_RSS_KIB = Pattern.compile("VmHWM:\\s+(\\d+) kB");
+    private static final Pattern RSS_KIB = Pattern.compile("VmRSS:\\s+(\\d+) kB");
+    private static final Pattern HISTOGRAM_TOTAL_BYTES = Pattern.compile("(?m)^Total\\s+\\d+\\s+(\\d+)");
 
     private final String name;
     private final Process process;
@@ -102,14 +104,31 @@ final class ChildProcess {
         if (process.isAlive()) {
             usage = new ResourceUsage(
                     process.info().totalCpuDuration().orElse(usage.cpuTime()),
-                    Math.max(usage.peakRssBytes(), readPeakRssBytes()));
+                    Math.max(usage.peakRssBytes(), readStatusBytes(PEAK_RSS_KIB)));
         }
         return usage;
     }
 
-    private long readPeakRssBytes() {
+    /** Forces a full garbage collection in the process. Returns empty if it has exited or does not respond. */
+    Optional<MemoryUsage> measureMemory() {
+        if (!process.isAlive() || !readyAddress.isDone()) {
+            return Optional.empty();
+        }
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
         try {
-            Matcher matcher = PEAK_RSS_KIB.matcher(Files.readString(Path.of("/proc/" + process.pid() + "/status")));
+            return HISTOGRAM_TOTAL_BYTES
+                    .matcher(SystemCommand.run(jcmd, Long.toString(process.pid()), "GC.class_histogram"))
+                    .results()
+                    .findFirst()
+                    .map(total -> new MemoryUsage(Long.parseLong(total.group(1)), readStatusBytes(RSS_KIB)));
+        } catch (ClusterException _) {
+            return Optional.empty();
+        }
+    }
+
+    private long readStatusBytes(Pattern fieldKib) {
+        try {
+            Matcher matcher = fieldKib.matcher(Files.readString(Path.of("/proc/" + process.pid() + "/status")));
             return matcher.find() ? Long.parseLong(matcher.group(1)) * 1024 : 0;
         } catch (IOException _) {
             return 0; // The platform has no procfs, or the process has just exited.

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.net.HostAndPort;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -104,6 +105,11 @@ public final class LocalNode {
     /** Returns the usage of all of this node's processes, including those that have exited. */
     public ResourceUsage sampleUsage() {
         return processes.stream().map(ChildProcess::sampleUsage).reduce(ResourceUsage.NONE, ResourceUsage::plus);
+    }
+
+    /** Forces a full garbage collection in the node. Returns empty if it is not running or does not respond. */
+    public Optional<MemoryUsage> measureMemory() {
+        return isAlive() ? processes.getLast().measureMemory() : Optional.empty();
     }
 
     Stream<ChildProcess> streamProcesses() {
