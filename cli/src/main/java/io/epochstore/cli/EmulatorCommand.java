@@ -1,19 +1,26 @@
 package io.epochstore.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.math.LongMath;
+import io.epochstore.cli.config.ListenerOptions;
+import io.epochstore.cli.config.SecretFiles;
 import io.epochstore.emulator.Emulator;
 import io.epochstore.emulator.EmulatorOptions;
 import io.epochstore.emulator.control.LatencyProfile;
+import io.epochstore.emulator.http.ConnectionSecurity;
 import io.epochstore.harness.history.HistoryObjects;
+import io.epochstore.server.security.TlsIdentity;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs the object store emulator until the process is terminated. */
@@ -23,11 +30,14 @@ import picocli.CommandLine.Option;
 final class EmulatorCommand implements Callable<Integer> {
     private static final long BYTES_PER_MB = 1_000_000;
 
+    @Mixin
+    private ListenerOptions listener;
+
     @Option(
-            names = "--bind",
-            paramLabel = "HOST",
-            description = "Address to listen on. The emulator checks no credentials.")
-    private String bindHost = "127.0.0.1";
+            names = "--token-file",
+            paramLabel = "FILE",
+            description = "With TLS: holds the token that clients must send as AWS_SESSION_TOKEN.")
+    private @Nullable Path tokenFile;
 
     @Option(names = "--port", description = "Port to listen on; 0 selects a free one.")
     private int port = 9000;
@@ -72,13 +82,22 @@ final class EmulatorCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (Emulator emulator = Emulator.start(createOptions())) {
+        try (Emulator emulator = Emulator.start(createOptions(), createSecurity())) {
             emulator.preallocateMemory(LongMath.saturatedMultiply(preallocatedMegabytes, BYTES_PER_MB));
             System.out.println("ready " + emulator.getEndpoint().getAuthority());
             // Every answered write is already durable, so termination needs no shutdown hook.
             Thread.currentThread().join();
             return 0;
         }
+    }
+
+    private ConnectionSecurity createSecurity() throws IOException {
+        Optional<TlsIdentity> identity = listener.loadIdentity();
+        checkArgument(
+                identity.isPresent() == (tokenFile != null), "--tls-identity and --token-file must be set together");
+        return tokenFile == null
+                ? ConnectionSecurity.NONE
+                : ConnectionSecurity.create(identity.orElseThrow().getKeys(), SecretFiles.readSecret(tokenFile));
     }
 
     private EmulatorOptions createOptions() {
@@ -90,7 +109,7 @@ final class EmulatorCommand implements Callable<Integer> {
         if (historyFile != null) {
             options = options.withVirtualObjects(HistoryObjects.createLoader(historyFile));
         }
-        return options.withAddress(new InetSocketAddress(bindHost, port))
+        return options.withAddress(listener.resolveAddress(port))
                 .withBuckets(buckets)
                 .withProfile(profile)
                 .withSeed(seed);

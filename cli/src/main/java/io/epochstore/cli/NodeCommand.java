@@ -1,7 +1,13 @@
 package io.epochstore.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.net.HostAndPort;
-import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.cli.config.ContainerOptions;
+import io.epochstore.cli.config.ListenerOptions;
+import io.epochstore.cli.config.NodeSecurityOptions;
+import io.epochstore.cli.config.Quantities;
+import io.epochstore.cli.config.SettingsLoader;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.RetryingObjectStore;
@@ -11,40 +17,63 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.server.Node;
 import io.epochstore.server.NodeConfig;
+import io.epochstore.server.rpc.ListenerLimits;
+import io.epochstore.server.security.TlsIdentity;
 import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Runs a node until the process is terminated. */
 @Command(name = "node", description = "Run a node. SIGTERM hands off its containers before it exits.")
 final class NodeCommand implements Callable<Integer> {
     private static final Duration ADMISSION_WARNING_INTERVAL = Duration.ofSeconds(15);
 
-    @Option(names = "--id", required = true, paramLabel = "ID", description = "The node's name, unique in the cluster.")
+    @Spec
+    private CommandSpec command;
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            defaultValue = "${env:EPOCHSTORE_CONFIG}",
+            description =
+                    "YAML file whose keys are the other options. Variables such as EPOCHSTORE_NODE_ID override it, and flags override both. EPOCHSTORE_CONFIG sets the default.")
+    private @Nullable Path configFile;
+
+    @Option(names = "--check", description = "Validate and print the effective settings, then exit.")
+    private boolean checkOnly;
+
+    @Option(names = "--id", paramLabel = "ID", description = "The node's name, unique in the cluster.")
     private String nodeId;
 
     @Option(
             names = "--store",
-            required = true,
             paramLabel = "URI",
             description = "Comma-separated s3://bucket[/prefix][?endpoint=URL&region=NAME].")
     private String store;
 
-    @Option(
-            names = "--zookeeper",
-            required = true,
-            paramLabel = "HOST:PORT",
-            description = "Comma-separated ZooKeeper servers.")
+    @Option(names = "--zookeeper", paramLabel = "HOST:PORT", description = "Comma-separated ZooKeeper servers.")
     private String zookeeper;
 
-    @Option(names = "--bind", paramLabel = "HOST", description = "Address to listen on.")
-    private String bindHost = "127.0.0.1";
+    @Mixin
+    private ListenerOptions listener;
+
+    @Mixin
+    private NodeSecurityOptions security;
+
+    @Mixin
+    private ContainerOptions containers;
 
     @Option(names = "--port", description = "Port to listen on; 0 selects a free one.")
     private int port = 7400;
@@ -61,22 +90,40 @@ final class NodeCommand implements Callable<Integer> {
             description = "Address for other nodes; by default the one for clients.")
     private @Nullable String peerAddress;
 
-    @Option(names = "--event-loops", paramLabel = "N", description = "Threads for sockets and containers.")
+    @Option(
+            names = "--event-loops",
+            paramLabel = "N",
+            converter = Quantities.CountConverter.class,
+            description = "Threads for sockets and containers.")
     private int eventLoopCount = Math.min(4, Runtime.getRuntime().availableProcessors());
 
+    @Option(
+            names = "--max-connections",
+            paramLabel = "N",
+            converter = Quantities.CountConverter.class,
+            description = "Connections from clients and other nodes.")
+    private int maxConnections = ListenerLimits.DEFAULT.maxConnections();
+
+    @Option(
+            names = "--max-streams-per-connection",
+            paramLabel = "N",
+            converter = Quantities.CountConverter.class,
+            description = "Concurrent calls on one connection.")
+    private int maxStreamsPerConnection = ListenerLimits.DEFAULT.maxStreamsPerConnection();
+
     @Override
-    public Integer call() throws InterruptedException {
-        var config = new NodeConfig(
-                nodeId,
-                zookeeper,
-                new InetSocketAddress(bindHost, port),
-                parseAddress(clientAddress),
-                parseAddress(peerAddress),
-                eventLoopCount,
-                ContainerConfig.DEFAULT);
+    public Integer call() throws IOException, InterruptedException {
+        var settings = new SettingsLoader(command);
+        settings.applySettings(configFile, System.getenv(), "EPOCHSTORE_NODE_");
+        NodeConfig config = createConfig();
+        List<StoreUri> storeUris = StoreUri.parseList(store);
+        if (checkOnly) {
+            settings.formatSettings().forEach(command.commandLine().getOut()::println);
+            return 0;
+        }
         Environment environment = SystemEnvironment.create();
         ByteBufAllocator allocator = ByteBufAllocator.DEFAULT;
-        try (S3Stores stores = S3Stores.open(StoreUri.parseList(store), environment, allocator, nodeId)) {
+        try (S3Stores stores = S3Stores.open(storeUris, environment, allocator, nodeId)) {
             Node node = Node.start(config, verifyStore(stores, environment), stores.getBuckets(), allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
@@ -89,6 +136,29 @@ final class NodeCommand implements Callable<Integer> {
             Thread.currentThread().join();
             return 0;
         }
+    }
+
+    private NodeConfig createConfig() throws IOException {
+        for (String key : List.of("id", "store", "zookeeper")) {
+            checkArgument(
+                    command.findOption(key).getValue() != null,
+                    "the setting '%s' is required: pass --%s, or set it in the --config file",
+                    key,
+                    key);
+        }
+        InetSocketAddress bindAddress = listener.resolveAddress(port);
+        Optional<TlsIdentity> identity = listener.loadIdentity();
+        return new NodeConfig(
+                nodeId,
+                zookeeper,
+                bindAddress,
+                parseAddress(clientAddress),
+                parseAddress(peerAddress),
+                eventLoopCount,
+                security.createListenerSecurity(identity),
+                security.createZooKeeperSecurity(identity, listener),
+                new ListenerLimits(maxConnections, maxStreamsPerConnection),
+                containers.createConfig());
     }
 
     private static ClusterRecord verifyStore(S3Stores stores, Environment environment) {

@@ -1,20 +1,24 @@
 package io.epochstore.cli;
 
 import com.google.common.net.HostAndPort;
+import io.epochstore.cli.config.ListenerOptions;
+import io.epochstore.server.security.TlsIdentity;
 import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs a ZooKeeper server until the process is terminated. */
 @Command(name = "zookeeper", description = "Run a ZooKeeper server, standalone or as a member of an ensemble.")
 final class ZooKeeperCommand implements Callable<Integer> {
-    @Option(names = "--bind", paramLabel = "HOST", description = "Address to listen on.")
-    private String bindHost = "127.0.0.1";
+    @Mixin
+    private ListenerOptions listener;
 
     @Option(names = "--port", description = "Client port; 0 selects a free one.")
     private int port = 2181;
@@ -39,8 +43,12 @@ final class ZooKeeperCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         var ensemble = new EmbeddedZooKeeper.Ensemble(serverId, ensembleServers);
-        try (EmbeddedZooKeeper server =
-                EmbeddedZooKeeper.start(HostAndPort.fromParts(bindHost, port), dataDirectory, ensemble)) {
+        var address = HostAndPort.fromParts(listener.resolveAddress(port).getHostString(), port);
+        Optional<TlsIdentity> identity = listener.loadIdentity();
+        if (identity.isEmpty()) {
+            ensemble.getOwnHost().ifPresent(listener::checkPlaintextPermitted);
+        }
+        try (EmbeddedZooKeeper server = EmbeddedZooKeeper.start(address, dataDirectory, ensemble, identity)) {
             System.out.println("ready " + server.getAddress());
             Thread.currentThread().join();
             return 0;

@@ -12,6 +12,7 @@ import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import javax.net.ssl.SSLHandshakeException;
 
 /** Classification and conversion of failures. */
 final class Errors {
@@ -43,7 +44,9 @@ final class Errors {
     /** Expresses the premature end of a call to {@code address} as the error that is handled in the same way. */
     static ErrorDetail fromStatus(String address, Status status) {
         Throwable cause = status.getCause();
-        boolean neverSent = cause instanceof ConnectException || cause instanceof UnknownHostException;
+        boolean neverSent = cause instanceof ConnectException
+                || cause instanceof UnknownHostException
+                || cause instanceof SSLHandshakeException;
         ErrorReason reason = switch (status.getCode()) {
             case INVALID_ARGUMENT -> ErrorReason.INVALID_ARGUMENT;
             // A stale route can point to a port that another gRPC server now uses.

@@ -2,6 +2,7 @@ package io.epochstore.emulator;
 
 import io.epochstore.emulator.control.EmulatorClient;
 import io.epochstore.emulator.control.EmulatorControl;
+import io.epochstore.emulator.http.ConnectionSecurity;
 import io.epochstore.emulator.http.HttpServer;
 import io.epochstore.emulator.http.RequestProcessor;
 import io.epochstore.emulator.injection.FaultInjector;
@@ -16,15 +17,16 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.Random;
 
-/** A running S3-subset server. It checks no credentials. Thread-safe. */
+/** A running S3-subset server. Thread-safe. */
 public final class Emulator implements AutoCloseable {
     private static final int EVENT_LOG_CAPACITY = 1_000_000;
 
     private final Storage storage;
     private final EmulatorControl control;
     private final HttpServer server;
+    private final String scheme;
 
-    private Emulator(EmulatorOptions options, Storage storage) throws IOException {
+    private Emulator(EmulatorOptions options, ConnectionSecurity security, Storage storage) throws IOException {
         Random random = new Random(options.seed());
         LatencyInjector latencies = new LatencyInjector(options.profile(), new Random(random.nextLong()));
         FaultInjector faults = new FaultInjector(random);
@@ -32,20 +34,29 @@ public final class Emulator implements AutoCloseable {
         EventLog events = new EventLog(EVENT_LOG_CAPACITY);
         S3Service service = new S3Service(storage, faults, events);
         this.storage = storage;
+        scheme = security.getScheme();
         control = new LocalControl(storage, options.virtualObjects(), latencies, faults, counters, events);
         server = new HttpServer(
-                options.address(), storage, new RequestProcessor(service, latencies, faults, counters, control));
+                options.address(),
+                security,
+                storage,
+                new RequestProcessor(service, latencies, faults, counters, control));
+    }
+
+    /** Starts an emulator without TLS or authentication. */
+    public static Emulator start(EmulatorOptions options) throws IOException {
+        return start(options, ConnectionSecurity.NONE);
     }
 
     /** Starts an emulator, which serves requests when this returns. */
-    public static Emulator start(EmulatorOptions options) throws IOException {
+    public static Emulator start(EmulatorOptions options, ConnectionSecurity security) throws IOException {
         Storage storage = new Storage(options.dataDirectory(), options.memoryLimitBytes());
         try {
             for (String bucket : options.buckets()) {
                 storage.createBucket(bucket);
             }
             storage.loadVirtualObjects(options.virtualObjects());
-            return new Emulator(options, storage);
+            return new Emulator(options, security, storage);
         } catch (IOException | RuntimeException e) {
             storage.close();
             throw e;
@@ -54,7 +65,7 @@ public final class Emulator implements AutoCloseable {
 
     /** Returns the endpoint for path-style S3 clients and for {@link EmulatorClient}. */
     public URI getEndpoint() {
-        return URI.create("http://" + NetUtil.toSocketAddressString(server.getAddress()));
+        return URI.create(scheme + "://" + NetUtil.toSocketAddressString(server.getAddress()));
     }
 
     public EmulatorControl getControl() {

@@ -51,7 +51,8 @@ public final class Node implements AutoCloseable {
     private Node(NodeConfig config, ClusterRecord cluster, List<ObjectStore> buckets, ByteBufAllocator allocator) {
         String clusterId = cluster.clusterId().toString();
         this.eventLoops = new EventLoops(config.eventLoopCount());
-        this.server = new RpcServer(config.bindAddress(), clusterId, eventLoops, allocator);
+        this.server = new RpcServer(
+                config.bindAddress(), config.security(), config.limits(), clusterId, eventLoops, allocator);
         Environment environment = SystemEnvironment.create(eventLoops::newSerialExecutor);
         Scheduler scheduler = environment.scheduler();
         Member self = config.createMember(server.resolvePort(), environment.random());
@@ -59,8 +60,9 @@ public final class Node implements AutoCloseable {
         var storeMonitor = new StoreMonitor(buckets, scheduler);
         var containers = new ContainerRuntime(
                 environment, storeMonitor.getStore(), allocator, cluster, config.nodeId(), config.containerConfig());
-        var coordinator = new Coordinator(config.zookeeper(), clusterId, cluster.containerCount(), self);
-        var peerClient = new PeerClient(eventLoops, config.bindAddress().getAddress(), clusterId);
+        var coordinator = new Coordinator(
+                config.zookeeper(), config.zookeeperSecurity(), clusterId, cluster.containerCount(), self);
+        var peerClient = new PeerClient(eventLoops, config.bindAddress().getAddress(), clusterId, config.security());
         var routingTable = new RoutingTable();
         this.context = new HostContext(self, containers, coordinator, peerClient, routingTable, scheduler);
         this.host = new ContainerHost(context);

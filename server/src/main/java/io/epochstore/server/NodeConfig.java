@@ -6,6 +6,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.net.HostAndPort;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.server.rpc.ListenerLimits;
+import io.epochstore.server.security.ListenerSecurity;
+import io.epochstore.server.security.ZooKeeperSecurity;
 import java.net.InetSocketAddress;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
@@ -26,6 +29,9 @@ public record NodeConfig(
         @Nullable HostAndPort clientAddress,
         @Nullable HostAndPort peerAddress,
         int eventLoopCount,
+        ListenerSecurity security,
+        ZooKeeperSecurity zookeeperSecurity,
+        ListenerLimits limits,
         ContainerConfig containerConfig) {
     private static final Pattern NODE_ID_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,50}");
 

@@ -19,6 +19,9 @@ import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.GetClusterStatusResponse;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.Route;
+import io.epochstore.server.rpc.ListenerLimits;
+import io.epochstore.server.security.ListenerSecurity;
+import io.epochstore.server.security.ZooKeeperSecurity;
 import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
 import io.epochstore.simulator.InMemoryObjectStore;
 import io.netty.buffer.ByteBuf;
@@ -122,6 +125,9 @@ final class TestCluster implements AutoCloseable {
                 null,
                 null,
                 2,
+                ListenerSecurity.NONE,
+                ZooKeeperSecurity.NONE,
+                ListenerLimits.DEFAULT,
                 ContainerConfig.DEFAULT);
         nodes.put(nodeId, Node.start(config, clusterRecord, List.of(new NodeStore(nodeId)), ByteBufAllocator.DEFAULT));
     }
@@ -155,7 +161,10 @@ final class TestCluster implements AutoCloseable {
 
     private EmbeddedZooKeeper startZooKeeper(HostAndPort address) throws IOException {
         return EmbeddedZooKeeper.start(
-                address, Files.createTempDirectory(directory, "zookeeper"), EmbeddedZooKeeper.Ensemble.STANDALONE);
+                address,
+                Files.createTempDirectory(directory, "zookeeper"),
+                EmbeddedZooKeeper.Ensemble.STANDALONE,
+                Optional.empty());
     }
 
     /** One node's connection to the store. */

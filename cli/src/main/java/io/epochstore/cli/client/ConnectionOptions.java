@@ -1,10 +1,13 @@
 package io.epochstore.cli.client;
 
+import io.epochstore.cli.config.CredentialOptions;
+import io.epochstore.cli.config.Quantities;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that locate a cluster. */
@@ -30,9 +33,13 @@ final class ConnectionOptions {
             description = "How long to retry each request.")
     private Duration timeout;
 
+    @Mixin
+    private CredentialOptions credentials;
+
     EpochstoreClient connectClient() {
         return EpochstoreClient.connect(
                 new ClientConfig(addresses.stream().map(String::strip).toList())
+                        .setCredentials(credentials.loadCredentials())
                         .setRequestTimeout(timeout)
                         .setSubscriptionWindowBytes(SUBSCRIPTION_WINDOW_BYTES)
                         .setConnectTimeout(Collections.min(List.of(timeout, MAX_CONNECT_TIMEOUT))));

@@ -1,5 +1,6 @@
 package io.epochstore.cli.client;
 
+import io.epochstore.cli.config.Quantities;
 import io.epochstore.client.RetentionPolicy;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

@@ -22,10 +22,15 @@ public final class EmulatorClient implements EmulatorControl, AutoCloseable {
     /** The path prefix of control requests. No valid bucket name starts with an underscore. */
     public static final String PATH_PREFIX = "/_control/";
 
+    /** Carries the emulator's token. This client takes the value from where the AWS SDK takes its session token. */
+    public static final String TOKEN_HEADER = "x-amz-security-token";
+
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final URI endpoint;
+    private final String token =
+            System.getProperty("aws.sessionToken", System.getenv().getOrDefault("AWS_SESSION_TOKEN", ""));
     private final HttpClient httpClient = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(TIMEOUT)
@@ -91,6 +96,7 @@ public final class EmulatorClient implements EmulatorControl, AutoCloseable {
         HttpRequest request = HttpRequest.newBuilder(endpoint.resolve(PATH_PREFIX + path))
                 .method(method, BodyPublishers.ofString(body))
                 .header("Content-Type", "application/json")
+                .header(TOKEN_HEADER, "https".equals(endpoint.getScheme()) ? token : "")
                 .timeout(TIMEOUT)
                 .build();
         try {

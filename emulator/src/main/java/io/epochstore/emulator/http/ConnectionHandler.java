@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
 
+    private final ConnectionSecurity security;
     private final Storage storage;
     private final RequestProcessor processor;
     private final ExecutorService executor;
@@ -42,7 +43,13 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         void run() throws IOException, InterruptedException, ExecutionException;
     }
 
-    ConnectionHandler(Storage storage, RequestProcessor processor, ExecutorService executor, Semaphore requestPermits) {
+    ConnectionHandler(
+            ConnectionSecurity security,
+            Storage storage,
+            RequestProcessor processor,
+            ExecutorService executor,
+            Semaphore requestPermits) {
+        this.security = security;
         this.storage = storage;
         this.processor = processor;
         this.executor = executor;
@@ -62,6 +69,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         }
         try {
             if (message instanceof HttpRequest request) {
+                security.authenticateRequest(request);
                 assembler = new RequestAssembler(request, storage);
             }
             if (assembler != null && message instanceof HttpContent content) {

@@ -44,7 +44,9 @@ public final class HttpServer implements AutoCloseable {
     private final InetSocketAddress boundAddress;
 
     /** Starts to serve on {@code address}. */
-    public HttpServer(InetSocketAddress address, Storage storage, RequestProcessor processor) throws IOException {
+    public HttpServer(
+            InetSocketAddress address, ConnectionSecurity security, Storage storage, RequestProcessor processor)
+            throws IOException {
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
                 .setMaxChunkSize(MAX_READ_BYTES)
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_LENGTH);
@@ -58,12 +60,13 @@ public final class HttpServer implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        security.addEncryption(channel.pipeline());
                         channel.pipeline()
                                 .addLast(
                                         new HttpServerCodec(decoderConfig),
                                         new HttpServerKeepAliveHandler(),
                                         new HttpServerExpectContinueHandler(),
-                                        new ConnectionHandler(storage, processor, executor, requestPermits));
+                                        new ConnectionHandler(security, storage, processor, executor, requestPermits));
                     }
                 })
                 .bind(address)

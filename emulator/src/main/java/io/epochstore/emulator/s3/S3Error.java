@@ -11,6 +11,7 @@ public enum S3Error {
     INVALID_ARGUMENT("InvalidArgument", 400),
     INVALID_BUCKET_NAME("InvalidBucketName", 400),
     INVALID_REQUEST("InvalidRequest", 400),
+    ACCESS_DENIED("AccessDenied", 403),
     KEY_TOO_LONG("KeyTooLongError", 400),
     MALFORMED_XML("MalformedXML", 400),
     NO_SUCH_BUCKET("NoSuchBucket", 404),

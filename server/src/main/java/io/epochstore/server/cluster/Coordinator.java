@@ -2,6 +2,7 @@ package io.epochstore.server.cluster;
 
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.server.security.ZooKeeperSecurity;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,9 +44,10 @@ public final class Coordinator implements AutoCloseable {
     private volatile ClusterView view;
     private volatile boolean registrationsWatched;
 
-    public Coordinator(String connectString, String clusterId, int containerCount, Member self) {
+    public Coordinator(
+            String connectString, ZooKeeperSecurity security, String clusterId, int containerCount, Member self) {
         this.view = ClusterView.createEmpty(containerCount);
-        this.curator = CuratorFrameworkFactory.builder()
+        this.curator = security.createCuratorBuilder()
                 .connectString(connectString)
                 // The addresses in the ensemble's own configuration may be unreachable from this node.
                 .ensembleTracker(false)

@@ -7,6 +7,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -47,10 +48,13 @@ public final class EventLoops implements AutoCloseable {
         group.execute(action);
     }
 
-    void configureServer(NettyServerBuilder builder) {
-        builder.bossEventLoopGroup(group)
-                .workerEventLoopGroup(group)
-                .channelType(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class);
+    void configureServer(NettyServerBuilder builder, int maxConnections) {
+        builder.bossEventLoopGroup(group).workerEventLoopGroup(group).channelFactory(() -> {
+            ServerChannel listener =
+                    Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+            listener.pipeline().addLast(new ConnectionLimiter(maxConnections));
+            return listener;
+        });
     }
 
     void configureChannel(NettyChannelBuilder builder) {

@@ -11,10 +11,14 @@ import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.server.cluster.HeartbeatTransport;
 import io.epochstore.server.host.HandoffTransport;
+import io.epochstore.server.security.ListenerSecurity;
 import io.grpc.Attributes;
+import io.grpc.ChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
@@ -35,12 +39,19 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport {
 
     private final EventLoops eventLoops;
     private final InetAddress bindAddress;
+    private final ChannelCredentials credentials;
     private final Metadata headers = new Metadata();
 
     /** Creates a client whose connections originate from {@code bindAddress}, which may be the wildcard address. */
-    public PeerClient(EventLoops eventLoops, InetAddress bindAddress, String clusterId) {
+    public PeerClient(EventLoops eventLoops, InetAddress bindAddress, String clusterId, ListenerSecurity security) {
         this.eventLoops = eventLoops;
         this.bindAddress = bindAddress;
+        this.credentials = security.getIdentity()
+                .map(identity -> TlsChannelCredentials.newBuilder()
+                        .keyManager(identity.getKeys().getKeyManagers())
+                        .trustManager(identity.getAuthorities().getTrustManagers())
+                        .build())
+                .orElseGet(InsecureChannelCredentials::create);
         headers.put(ClusterIdInterceptor.CLUSTER_ID_HEADER, clusterId);
     }
 
@@ -71,8 +82,7 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport {
 
     private ManagedChannel openChannel(Member peer) {
         HostAndPort address = HostAndPort.fromString(peer.getPeerAddress());
-        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
-                .usePlaintext()
+        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
                 .directExecutor()
                 .disableRetry()
                 .flowControlWindow(NettyChannelBuilder.DEFAULT_FLOW_CONTROL_WINDOW) // A fixed window needs no pings.

@@ -29,23 +29,22 @@ final class RangeReadHandler {
     /** A client that receives nothing for this long loses its call, which frees the call's read-ahead for others. */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
 
-    private final RequestRouter router;
     private final Scheduler scheduler;
     private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
 
     /** Bytes that have left their container and await a client. */
     private final MemoryBudget sendBudget = new MemoryBudget(SEND_BUDGET_BYTES);
 
-    RangeReadHandler(RequestRouter router, Scheduler scheduler) {
-        this.router = router;
+    RangeReadHandler(Scheduler scheduler) {
+
         this.scheduler = scheduler;
     }
 
-    void startRead(ReadRequest request, StreamObserver<ReadResponse> observer) {
+    void startRead(RequestRouter router, ReadRequest request, StreamObserver<ReadResponse> observer) {
         var responses = new ResponseStream<>(observer, MAX_BUFFERED_BYTES);
         scheduler.start("range-read", () -> {
             try {
-                sendRange(request, responses);
+                sendRange(router, request, responses);
             } catch (RuntimeException | OutOfMemoryError failure) {
                 ErrorDetail error = router.toError(getContainerOfSegment(request.getSegmentId()), failure);
                 responses.sendResponse(ReadResponse.newBuilder().setError(error).build());
@@ -54,7 +53,7 @@ final class RangeReadHandler {
         });
     }
 
-    private void sendRange(ReadRequest request, ResponseStream<ReadResponse> responses) {
+    private void sendRange(RequestRouter router, ReadRequest request, ResponseStream<ReadResponse> responses) {
         SegmentStore container = router.getContainer(getContainerOfSegment(request.getSegmentId()));
         long maxLength = request.hasMaxLength() ? request.getMaxLength() : Long.MAX_VALUE;
         if (!readPermits.tryAcquire()) {

@@ -3,7 +3,7 @@ package io.epochstore.server.rpc;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
-import io.epochstore.core.api.SegmentStore;
+import io.epochstore.core.api.NameScope;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
@@ -19,10 +19,21 @@ import java.util.function.Function;
 public final class RequestRouter {
     private final ContainerHost host;
     private final RoutingTable routingTable;
+    private final NameScope scope;
 
     public RequestRouter(ContainerHost host, RoutingTable routingTable) {
+        this(host, routingTable, NameScope.ALL);
+    }
+
+    private RequestRouter(ContainerHost host, RoutingTable routingTable, NameScope scope) {
+        this.scope = scope;
         this.host = host;
         this.routingTable = routingTable;
+    }
+
+    /** Returns a router that is restricted to the names that the current call may access. */
+    RequestRouter restrictToCaller() {
+        return new RequestRouter(host, routingTable, AccessInterceptor.getCallScope());
     }
 
     int getContainerOfName(String name) {
@@ -30,8 +41,8 @@ public final class RequestRouter {
     }
 
     /** Returns the local instance of {@code containerId}, or throws {@link RequestException}. */
-    SegmentStore getContainer(int containerId) {
-        return host.getContainer(containerId);
+    Container getContainer(int containerId) {
+        return host.getContainer(containerId).withScope(scope);
     }
 
     /** Runs {@code operation} on a container, and calls exactly one of the callbacks, on any thread. */
@@ -42,7 +53,7 @@ public final class RequestRouter {
             Consumer<ErrorDetail> onError) {
         CompletableFuture<T> result;
         try {
-            result = operation.apply(host.getContainer(containerId));
+            result = operation.apply(getContainer(containerId));
         } catch (RequestException | ContainerException failure) {
             result = CompletableFuture.failedFuture(failure);
         }

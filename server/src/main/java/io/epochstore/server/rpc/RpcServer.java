@@ -3,8 +3,13 @@ package io.epochstore.server.rpc;
 import com.google.common.base.Throwables;
 import io.epochstore.protocol.ClusterIdInterceptor;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.server.security.ListenerSecurity;
+import io.epochstore.server.security.TlsIdentity;
 import io.grpc.BindableService;
+import io.grpc.InsecureServerCredentials;
 import io.grpc.Server;
+import io.grpc.ServerCredentials;
+import io.grpc.TlsServerCredentials;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
@@ -25,7 +30,8 @@ public final class RpcServer implements AutoCloseable {
     /** Bounds what a client can have buffered here, per stream, while the node does not read. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
-    private static final int MAX_CALLS_PER_CONNECTION = 4096;
+    private static final int MAX_HEADER_BYTES = 8 << 10;
+    private static final long IDLE_CONNECTION_TIMEOUT_MINUTES = 5;
     private static final int MAX_SOCKET_READ_BYTES = 1 << 20;
     private static final Duration SHUTDOWN_GRACE_PERIOD = Duration.ofMillis(100);
 
@@ -35,8 +41,17 @@ public final class RpcServer implements AutoCloseable {
     private final Server server;
     private boolean listening;
 
-    public RpcServer(InetSocketAddress address, String clusterId, EventLoops eventLoops, ByteBufAllocator allocator) {
-        NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
+    public RpcServer(
+            InetSocketAddress address,
+            ListenerSecurity security,
+            ListenerLimits limits,
+            String clusterId,
+            EventLoops eventLoops,
+            ByteBufAllocator allocator) {
+        ServerCredentials credentials = security.getIdentity()
+                .map(RpcServer::createTlsCredentials)
+                .orElseGet(InsecureServerCredentials::create);
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(address, credentials)
                 .directExecutor()
                 .withChildOption(ChannelOption.ALLOCATOR, allocator)
                 .withChildOption(
@@ -44,15 +59,18 @@ public final class RpcServer implements AutoCloseable {
                         new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(16))
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
-                .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+                .maxConcurrentCallsPerConnection(limits.maxStreamsPerConnection())
+                .maxInboundMetadataSize(MAX_HEADER_BYTES)
+                .maxConnectionIdle(IDLE_CONNECTION_TIMEOUT_MINUTES, TimeUnit.MINUTES)
                 .keepAliveTime(30, TimeUnit.SECONDS)
                 .permitKeepAliveTime(5, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
+                .intercept(new AccessInterceptor(security))
                 .intercept(new ClusterIdInterceptor(clusterId))
                 .addService(health.getHealthService())
                 .addService(ProtoReflectionServiceV1.newInstance())
                 .fallbackHandlerRegistry(registry);
-        eventLoops.configureServer(builder);
+        eventLoops.configureServer(builder, limits.maxConnections());
         this.address = address;
         this.server = builder.build();
         setServing(false);
@@ -88,6 +106,15 @@ public final class RpcServer implements AutoCloseable {
             Thread.currentThread().interrupt();
         }
         server.shutdownNow();
+    }
+
+    /** A certificate is optional in the handshake, because a call can authenticate with a token instead. */
+    private static ServerCredentials createTlsCredentials(TlsIdentity identity) {
+        return TlsServerCredentials.newBuilder()
+                .keyManager(identity.getKeys().getKeyManagers())
+                .trustManager(identity.getAuthorities().getTrustManagers())
+                .clientAuth(TlsServerCredentials.ClientAuth.OPTIONAL)
+                .build();
     }
 
     private void startListening() {

@@ -52,7 +52,7 @@ public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplB
         this.router = router;
         this.appendBudget = appendBudget;
         this.eventLoops = eventLoops;
-        this.rangeReads = new RangeReadHandler(router, scheduler);
+        this.rangeReads = new RangeReadHandler(scheduler);
     }
 
     @Override
@@ -106,44 +106,52 @@ public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplB
 
     @Override
     public void deleteSegment(DeleteSegmentRequest request, StreamObserver<DeleteSegmentResponse> responses) {
-        router.dispatchRequest(
-                getContainerOfSegment(request.getSegmentId()),
-                container -> container.deleteSegment(request.getSegmentId()),
-                _ -> completeCall(responses, DeleteSegmentResponse.getDefaultInstance()),
-                error -> completeCall(
-                        responses,
-                        DeleteSegmentResponse.newBuilder().setError(error).build()));
+        router.restrictToCaller()
+                .dispatchRequest(
+                        getContainerOfSegment(request.getSegmentId()),
+                        container -> container.deleteSegment(request.getSegmentId()),
+                        _ -> completeCall(responses, DeleteSegmentResponse.getDefaultInstance()),
+                        error -> completeCall(
+                                responses,
+                                DeleteSegmentResponse.newBuilder()
+                                        .setError(error)
+                                        .build()));
     }
 
     @Override
     public void findOffset(FindOffsetRequest request, StreamObserver<FindOffsetResponse> responses) {
         FindOffsetResponse.Builder response = FindOffsetResponse.newBuilder();
-        router.dispatchRequest(
-                getContainerOfSegment(request.getSegmentId()),
-                container -> container.findOffset(request.getSegmentId(), request.getTimeMillis()),
-                offset -> completeCall(responses, response.setOffset(offset).build()),
-                error -> completeCall(responses, response.setError(error).build()));
+        router.restrictToCaller()
+                .dispatchRequest(
+                        getContainerOfSegment(request.getSegmentId()),
+                        container -> container.findOffset(request.getSegmentId(), request.getTimeMillis()),
+                        offset -> completeCall(
+                                responses, response.setOffset(offset).build()),
+                        error ->
+                                completeCall(responses, response.setError(error).build()));
     }
 
     @Override
     public void listSegments(ListSegmentsRequest request, StreamObserver<ListSegmentsResponse> responses) {
         ListSegmentsResponse.Builder response = ListSegmentsResponse.newBuilder();
-        router.dispatchRequest(
-                request.getContainerId(),
-                container -> listPage(container, request),
-                page -> {
-                    page.forEach(segment -> response.addSegments(toDescription(segment)));
-                    response.setHasMore(page.size() == request.getPageSize());
-                    completeCall(responses, response.build());
-                },
-                error -> completeCall(responses, response.setError(error).build()));
+        router.restrictToCaller()
+                .dispatchRequest(
+                        request.getContainerId(),
+                        container -> listPage(container, request),
+                        page -> {
+                            page.forEach(segment -> response.addSegments(toDescription(segment)));
+                            response.setHasMore(page.size() == request.getPageSize());
+                            completeCall(responses, response.build());
+                        },
+                        error ->
+                                completeCall(responses, response.setError(error).build()));
     }
 
     @Override
     public void openWriter(OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
         Status status = Calls.validateBatchSize(request.getWritersCount());
         if (status.isOk()) {
-            new OpenWriterCall(router, request, responses).start();
+            new OpenWriterCall(router.restrictToCaller(), request, responses).start();
         } else {
             responses.onError(status.asRuntimeException());
         }
@@ -151,17 +159,17 @@ public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplB
 
     @Override
     public StreamObserver<AppendRequest> append(StreamObserver<AppendResponse> responses) {
-        return new AppendCall(router, appendBudget, eventLoops::executeAfterCurrentTask, responses);
+        return new AppendCall(router.restrictToCaller(), appendBudget, eventLoops::executeAfterCurrentTask, responses);
     }
 
     @Override
     public void read(ReadRequest request, StreamObserver<ReadResponse> responses) {
-        rangeReads.startRead(request, responses);
+        rangeReads.startRead(router.restrictToCaller(), request, responses);
     }
 
     @Override
     public StreamObserver<SubscribeRequest> subscribe(StreamObserver<SubscribeResponse> responses) {
-        return new SubscribeCall(router, responses);
+        return new SubscribeCall(router.restrictToCaller(), responses);
     }
 
     private void respondWithSegment(
@@ -169,12 +177,15 @@ public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplB
             Function<Container, CompletableFuture<SegmentInfo>> operation,
             StreamObserver<SegmentResponse> responses) {
         SegmentResponse.Builder response = SegmentResponse.newBuilder();
-        router.dispatchRequest(
-                containerId,
-                operation,
-                segment -> completeCall(
-                        responses, response.setSegment(toDescription(segment)).build()),
-                error -> completeCall(responses, response.setError(error).build()));
+        router.restrictToCaller()
+                .dispatchRequest(
+                        containerId,
+                        operation,
+                        segment -> completeCall(
+                                responses,
+                                response.setSegment(toDescription(segment)).build()),
+                        error ->
+                                completeCall(responses, response.setError(error).build()));
     }
 
     private static CompletableFuture<List<SegmentInfo>> listPage(Container container, ListSegmentsRequest request) {

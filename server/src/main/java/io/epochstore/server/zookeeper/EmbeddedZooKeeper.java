@@ -3,6 +3,7 @@ package io.epochstore.server.zookeeper;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import io.epochstore.server.security.TlsIdentity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -10,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.embedded.ExitHandler;
 import org.apache.zookeeper.server.embedded.ZooKeeperServerEmbedded;
 
@@ -39,6 +42,13 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
                     servers.size());
             servers = List.copyOf(servers);
         }
+
+        /** Returns the host on which this server listens for the others, or empty if it is standalone. */
+        public Optional<String> getOwnHost() {
+            return servers.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(servers.get(serverId - 1).replaceFirst(":[0-9]+:[0-9]+$", ""));
+        }
     }
 
     private EmbeddedZooKeeper(ZooKeeperServerEmbedded server, HostAndPort address) {
@@ -46,8 +56,13 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         this.address = address;
     }
 
-    /** Starts a server on {@code bindAddress}, whose port may be 0, and returns when it serves. */
-    public static EmbeddedZooKeeper start(HostAndPort bindAddress, Path dataDirectory, Ensemble ensemble)
+    /**
+     * Starts a server on {@code bindAddress}, whose port may be 0, and returns when it serves.
+     *
+     * @param identity if present, every port requires mutual TLS. ZooKeeper keeps this in system properties.
+     */
+    public static EmbeddedZooKeeper start(
+            HostAndPort bindAddress, Path dataDirectory, Ensemble ensemble, Optional<TlsIdentity> identity)
             throws IOException {
         HostAndPort address = resolveFreeAddress(bindAddress);
         Path stateDirectory = Files.createDirectories(dataDirectory.resolve("data"));
@@ -57,7 +72,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         try {
             ZooKeeperServerEmbedded server = ZooKeeperServerEmbedded.builder()
                     .baseDir(dataDirectory)
-                    .configuration(createConfiguration(address, ensemble))
+                    .configuration(createConfiguration(address, ensemble, identity))
                     .exitHandler(ExitHandler.LOG_ONLY)
                     .build();
             server.start(STARTUP_TIMEOUT.toMillis());
@@ -86,10 +101,18 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         }
     }
 
-    private static Properties createConfiguration(HostAndPort address, Ensemble ensemble) {
+    private static Properties createConfiguration(
+            HostAndPort address, Ensemble ensemble, Optional<TlsIdentity> identity) {
         var configuration = new Properties();
-        configuration.setProperty("clientPortAddress", address.getHost());
-        configuration.setProperty("clientPort", Integer.toString(address.getPort()));
+        String portKey = identity.isPresent() ? "secureClientPort" : "clientPort";
+        configuration.setProperty(portKey + "Address", address.getHost());
+        configuration.setProperty(portKey, Integer.toString(address.getPort()));
+        identity.ifPresent(tls -> {
+            configuration.setProperty("serverCnxnFactory", NettyServerCnxnFactory.class.getName());
+            configuration.setProperty("sslQuorum", "true");
+            configuration.putAll(tls.toZooKeeperProperties("ssl."));
+            configuration.putAll(tls.toZooKeeperProperties("ssl.quorum."));
+        });
         configuration.setProperty("tickTime", "500");
         configuration.setProperty("initLimit", "40");
         configuration.setProperty("syncLimit", "10");

@@ -1,5 +1,6 @@
-package io.epochstore.cli.client;
+package io.epochstore.cli.config;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Locale;
@@ -10,7 +11,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Parsers of option values that are a positive integer and a unit, in any letter case. */
-final class Quantities {
+public final class Quantities {
     private static final Pattern QUANTITY = Pattern.compile("([0-9]+) ?([a-z]*)");
     private static final Map<String, Long> UNIT_MILLIS =
             Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
@@ -53,7 +54,7 @@ final class Quantities {
         return count * multiplier;
     }
 
-    static final class DurationConverter implements ITypeConverter<Duration> {
+    public static final class DurationConverter implements ITypeConverter<Duration> {
         @Override
         public Duration convert(String text) {
             if (text.endsWith("M")) {
@@ -63,10 +64,22 @@ final class Quantities {
         }
     }
 
-    static final class SizeConverter implements ITypeConverter<Long> {
+    public static final class SizeConverter implements ITypeConverter<Long> {
         @Override
         public Long convert(String text) {
             return parseQuantity(text, UNIT_BYTES, "B, kB, MB, GB, TB, KiB, MiB, GiB, TiB");
+        }
+    }
+
+    public static final class CountConverter implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            Integer count = Ints.tryParse(text);
+            if (count == null || count < 1) {
+                throw new TypeConversionException(
+                        "'%s' is not an integer from 1 to %s".formatted(text, Integer.MAX_VALUE));
+            }
+            return count;
         }
     }
 }

@@ -1,0 +1,48 @@
+package io.epochstore.server.security;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.core.api.NameScope;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** An authenticated principal and what it may do. Immutable. */
+public final class Caller {
+    /** The caller of a listener without authentication. */
+    static final Caller UNRESTRICTED =
+            new Caller("", List.of(new Grant("", Grant.Role.ADMIN, ""), new Grant("", Grant.Role.NODE, "")));
+
+    private final String principal;
+    private final Map<Permission, NameScope> scopes = new EnumMap<>(Permission.class);
+
+    Caller(String principal, List<Grant> grants) {
+        this.principal = principal;
+        for (Permission permission : Permission.values()) {
+            List<String> prefixes = grants.stream()
+                    .filter(grant -> grant.role().includes(permission))
+                    .map(Grant::namePrefix)
+                    .toList();
+            scopes.put(permission, prefixes.contains("") ? NameScope.ALL : new NameScope(prefixes));
+        }
+    }
+
+    public String getPrincipal() {
+        return principal;
+    }
+
+    /** Returns the segment names on which the caller has {@code permission}. */
+    public NameScope getScope(Permission permission) {
+        return requireNonNull(scopes.get(permission));
+    }
+
+    /** Returns whether the caller has {@code permission} on every name, as a call about the cluster requires. */
+    public boolean hasClusterPermission(Permission permission) {
+        return getScope(permission).equals(NameScope.ALL);
+    }
+
+    /** Returns whether the caller has {@code permission} on at least one name. */
+    public boolean hasSegmentPermission(Permission permission) {
+        return !getScope(permission).prefixes().isEmpty();
+    }
+}

@@ -1,0 +1,89 @@
+package io.epochstore.server.security;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.hash.HashCode;
+import java.security.cert.X509Certificate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/** How a node's listeners encrypt, authenticate and authorize. TLS always comes with authentication. Thread-safe. */
+public final class ListenerSecurity {
+    /** Plaintext, and every caller may do everything. */
+    public static final ListenerSecurity NONE = new ListenerSecurity(null, Map.of(), Map.of());
+
+    private static final String BEARER_PREFIX = "Bearer ";
+
+    private final @Nullable TlsIdentity identity;
+    private final Map<HashCode, String> principalsByDigest;
+    private final Map<String, Caller> callers;
+
+    private ListenerSecurity(
+            @Nullable TlsIdentity identity, Map<HashCode, String> principalsByDigest, Map<String, Caller> callers) {
+        this.identity = identity;
+        this.principalsByDigest = principalsByDigest;
+        this.callers = callers;
+    }
+
+    /** Accepts client certificates and {@code tokens}. The principal of {@code identity} has the role node. */
+    public static ListenerSecurity create(TlsIdentity identity, List<TokenDigest> tokens, List<Grant> grants) {
+        Map<HashCode, String> principalsByDigest = new HashMap<>();
+        for (TokenDigest token : tokens) {
+            String previous = principalsByDigest.put(token.sha256(), token.principal());
+            checkArgument(previous == null, "the token digest of %s repeats that of %s", token.principal(), previous);
+        }
+        Map<String, Caller> callers = new HashMap<>();
+        Stream.concat(grants.stream(), Stream.of(new Grant(identity.getPrincipal(), Grant.Role.NODE, "")))
+                .collect(Collectors.groupingBy(Grant::principal))
+                .forEach((principal, ownGrants) -> callers.put(principal, new Caller(principal, ownGrants)));
+        return new ListenerSecurity(identity, principalsByDigest, callers);
+    }
+
+    /** Returns the identity for TLS, or empty for plaintext. */
+    public Optional<TlsIdentity> getIdentity() {
+        return Optional.ofNullable(identity);
+    }
+
+    /**
+     * Identifies the sender of a request by its token or, if it has none, by its certificate. Returns empty if the
+     * credentials are absent or invalid.
+     *
+     * @param authorization the request's {@code Authorization} header
+     */
+    public Optional<Caller> authenticateCaller(@Nullable SSLSession session, @Nullable String authorization) {
+        if (identity == null) {
+            return Optional.of(Caller.UNRESTRICTED);
+        }
+        if (session == null) {
+            return Optional.empty();
+        }
+        return (authorization == null ? findCertificatePrincipal(session) : findTokenPrincipal(authorization))
+                .map(principal ->
+                        Objects.requireNonNullElseGet(callers.get(principal), () -> new Caller(principal, List.of())));
+    }
+
+    /** The look-up compares digests, so its duration reveals nothing about a token. */
+    private Optional<String> findTokenPrincipal(String authorization) {
+        if (!authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(
+                principalsByDigest.get(TokenDigest.hashToken(authorization.substring(BEARER_PREFIX.length()))));
+    }
+
+    private static Optional<String> findCertificatePrincipal(SSLSession session) {
+        try {
+            return TlsIdentity.findPrincipal((X509Certificate) session.getPeerCertificates()[0]);
+        } catch (SSLPeerUnverifiedException _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.epochstore.server.security;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.framework.api.ACLProvider;
+import org.apache.curator.utils.ZKPaths;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.data.ACL;
+import org.jspecify.annotations.Nullable;
+
+/** How a node authenticates to ZooKeeper. An authenticated node creates znodes that only its identities can access. */
+public final class ZooKeeperSecurity {
+    public static final ZooKeeperSecurity NONE = new ZooKeeperSecurity(null, null);
+
+    private static final Pattern CREDENTIALS = Pattern.compile("[!-9;-~]+:.+");
+
+    private final @Nullable TlsIdentity identity;
+    private final @Nullable String digestCredentials;
+
+    /**
+     * Creates the settings of a session.
+     *
+     * @param identity for mutual TLS, or null for plaintext
+     * @param digestCredentials {@code user:password} for the digest scheme, or null
+     */
+    public ZooKeeperSecurity(@Nullable TlsIdentity identity, @Nullable String digestCredentials) {
+        checkArgument(
+                digestCredentials == null
+                        || CREDENTIALS.matcher(digestCredentials).matches(),
+                "the ZooKeeper credentials are not one line of the form user:password");
+        this.identity = identity;
+        this.digestCredentials = digestCredentials;
+    }
+
+    public boolean isAuthenticated() {
+        return identity != null || digestCredentials != null;
+    }
+
+    /** Returns the builder of a session with these settings. */
+    public CuratorFrameworkFactory.Builder createCuratorBuilder() {
+        CuratorFrameworkFactory.Builder builder = CuratorFrameworkFactory.builder();
+        if (identity != null) {
+            var client = new ZKClientConfig();
+            client.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+            client.setProperty(ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+            identity.toZooKeeperProperties("zookeeper.ssl.").forEach(client::setProperty);
+            builder.zkClientConfig(client);
+        }
+        if (digestCredentials != null) {
+            builder.authorization("digest", digestCredentials.getBytes(UTF_8));
+        }
+        return isAuthenticated() ? builder.aclProvider(new CreatorAclProvider()) : builder;
+    }
+
+    private static final class CreatorAclProvider implements ACLProvider {
+        @Override
+        public List<ACL> getDefaultAcl() {
+            return ZooDefs.Ids.CREATOR_ALL_ACL;
+        }
+
+        /** Clusters with other identities add their subtrees to the top-level znode, which has no data. */
+        @Override
+        public List<ACL> getAclForPath(String path) {
+            List<ACL> entries = new ArrayList<>(getDefaultAcl());
+            if (ZKPaths.split(path).size() == 1) {
+                entries.add(new ACL(ZooDefs.Perms.READ | ZooDefs.Perms.CREATE, ZooDefs.Ids.ANYONE_ID_UNSAFE));
+            }
+            return entries;
+        }
+    }
+}
