@@ -1,6 +1,7 @@
 package io.epochstore.core.checkpoint;
 
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.layout.FencedException;
 import io.epochstore.core.layout.SegmentChunkKey;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,4 +37,7 @@ public interface MaintenanceHost {
 
     /** Blocks until everything committed before the call is in the tables. */
     void checkpointNow();
+
+    /** Stops the epoch, which {@code cause} proves superseded. */
+    void stopEpoch(FencedException cause);
 }

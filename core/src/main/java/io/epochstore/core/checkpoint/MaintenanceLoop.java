@@ -96,7 +96,9 @@ public final class MaintenanceLoop {
             return delay;
         } catch (CancellationException cancellation) {
             throw cancellation;
-        } catch (FencedException | ContainerException refusal) {
+        } catch (FencedException fenced) {
+            context.host().stopEpoch(fenced);
+        } catch (ContainerException refusal) {
             LOGGER.debug("Container {}: {} was refused: {}", containerId, name, refusal.getMessage());
         } catch (ObjectStoreException failure) {
             LOGGER.warn("Container {}: {} will be retried: {}", containerId, name, failure.getMessage());

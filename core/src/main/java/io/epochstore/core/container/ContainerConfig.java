@@ -59,6 +59,10 @@ public record ContainerConfig(
         return new ContainerConfig(memory, commit, newCheckpoint, table, read, compaction, gc, journalRecordsPerEpoch);
     }
 
+    public ContainerConfig withTable(TableSettings newTable) {
+        return new ContainerConfig(memory, commit, checkpoint, newTable, read, compaction, gc, journalRecordsPerEpoch);
+    }
+
     public ContainerConfig withCompaction(CompactionSettings newCompaction) {
         return new ContainerConfig(memory, commit, checkpoint, table, read, newCompaction, gc, journalRecordsPerEpoch);
     }

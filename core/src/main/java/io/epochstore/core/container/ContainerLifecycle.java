@@ -203,7 +203,6 @@ final class ContainerLifecycle {
         takeoverCost = claim.cost();
         phase = Phase.SERVING;
         LOG.debug("Container {} serves epoch {} after {}", containerId, journal.epoch(), claim.cost());
-        // A warm-up that fails costs only time: a request that needs the same block reports the error.
         var _ = scope.warmUpTables(scope.openTables(journal));
 
         newOwner.start();

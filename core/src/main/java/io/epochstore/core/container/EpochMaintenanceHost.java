@@ -11,6 +11,7 @@ import io.epochstore.core.checkpoint.SegmentOffset;
 import io.epochstore.core.checkpoint.Transaction;
 import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.checkpoint.VersionSet;
+import io.epochstore.core.layout.FencedException;
 import io.epochstore.core.layout.SegmentChunkKey;
 import io.epochstore.core.segment.Command;
 import io.epochstore.core.segment.EpochContext;
@@ -83,5 +84,10 @@ record EpochMaintenanceHost(
     @Override
     public void checkpointNow() {
         context.getScheduler().await(checkpointer.checkpointNow());
+    }
+
+    @Override
+    public void stopEpoch(FencedException cause) {
+        context.failureHandler().accept(cause);
     }
 }

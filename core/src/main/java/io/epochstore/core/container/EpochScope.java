@@ -91,18 +91,24 @@ final class EpochScope {
         return tasks.forkAction("seal-epoch", () -> Takeover.sealOwnEpoch(store, tasks, position));
     }
 
-    /** Loads the table blocks that the first appends will need into the block cache. */
+    /**
+     * Loads the table blocks that the first appends will need into the block cache. Never fails: a live owner may have
+     * collected a chunk, and a request that needs a damaged block reports the error itself.
+     */
     CompletableFuture<Void> warmUpTables(MetadataView tables) {
         return CompletableFuture.allOf(
-                tasks.fork("warm-up", () -> tables.getCounter(Counter.NEXT_SERIAL)),
-                tasks.fork(
-                        "warm-up",
-                        () -> tables.scanSegments(0).limit(WARM_UP_ROW_COUNT).count()),
-                tasks.fork(
-                        "warm-up",
-                        () -> tables.scanAllWriters(new WriterKey(0, new UUID(0, 0)))
-                                .limit(WARM_UP_ROW_COUNT)
-                                .count()));
+                        tasks.fork("warm-up", () -> tables.getCounter(Counter.NEXT_SERIAL)),
+                        tasks.fork(
+                                "warm-up",
+                                () -> tables.scanSegments(0)
+                                        .limit(WARM_UP_ROW_COUNT)
+                                        .count()),
+                        tasks.fork(
+                                "warm-up",
+                                () -> tables.scanAllWriters(new WriterKey(0, new UUID(0, 0)))
+                                        .limit(WARM_UP_ROW_COUNT)
+                                        .count()))
+                .exceptionally(_ -> null);
     }
 
     void cancel() {

@@ -99,7 +99,7 @@ final class SystemChunkCheck {
         byte[] bytes = store.objects()
                 .readBytes(key.format(), ByteRange.all())
                 .orElseThrow(() -> CorruptObjectException.forMissingObject(key, reason));
-        if (Envelope.decodeUnlessSeal(store.clusterId(), key, bytes).isPresent()) {
+        if (!Envelope.isSeal(store.clusterId(), key, bytes)) {
             throw new CorruptObjectException(key, "it holds a fenced owner's content, but " + reason);
         }
     }

@@ -17,7 +17,6 @@ import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.Slot;
 import io.epochstore.core.layout.TableChunkDescriptor;
 import io.epochstore.core.layout.TableKey;
-import java.util.Optional;
 import java.util.UUID;
 
 /** The stored format of journal records, specified in {@code docs/formats/journal.md}. */
@@ -43,14 +42,12 @@ final class JournalCodec {
     }
 
     static Slot<JournalRecord> decode(UUID clusterId, JournalKey key, byte[] bytes) {
-        Optional<BinaryReader> content = Envelope.decodeUnlessSeal(clusterId, key, bytes);
-        if (content.isEmpty()) {
-            return new Slot.Sealed<>();
-        }
-        BinaryReader body = content.get();
+        return Envelope.decodeSlot(clusterId, key, bytes, body -> readRecord(body, key));
+    }
+
+    private static Slot.Written<JournalRecord> readRecord(BinaryReader body, JournalKey key) {
         JournalRecord decoded =
                 isSnapshotSlot(key) ? new Snapshot(readSnapshot(body, key)) : readDelta(body, key.containerId());
-        body.expectEnd();
         // The journal is written serially, so a record proves that all earlier slots are committed.
         return new Slot.Written<>(decoded, key.offset());
     }

@@ -1,7 +1,7 @@
 package io.epochstore.core.layout;
 
-import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 
 /**
  * The checksummed frame around an object's metadata: the whole object, its header or its footer.
@@ -24,7 +24,23 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
 
     /** Returns the seal for a log or journal slot. All contenders produce the same bytes. */
     public static byte[] encodeSeal(UUID clusterId, SystemChunkKey key) {
-        return encode(ObjectKind.SEAL, clusterId, key.format(), new byte[0]);
+        return encode(
+                ObjectKind.SEAL,
+                clusterId,
+                key.format(),
+                new BinaryWriter().writeBoolean(false).toByteArray());
+    }
+
+    /**
+     * Returns the seal with which an owner ends its own log or journal. It states that every earlier slot is committed,
+     * so that a successor detects the loss of the last one.
+     */
+    public static byte[] encodeOwnerSeal(UUID clusterId, SystemChunkKey key) {
+        return encode(
+                ObjectKind.SEAL,
+                clusterId,
+                key.format(),
+                new BinaryWriter().writeBoolean(true).toByteArray());
     }
 
     static byte[] encode(ObjectKind kind, UUID clusterId, String key, byte[] body) {
@@ -58,24 +74,38 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
      * @throws IncompatibleStoreException if its format version is unsupported
      */
     public static BinaryReader decode(UUID clusterId, ChunkKey key, byte[] bytes) {
-        return decodeUnlessSeal(clusterId, key, bytes)
-                .orElseThrow(() -> new CorruptObjectException(key, "expected kind " + key.kind() + ", found a seal"));
+        return parse(clusterId, key, bytes).requireKind(key.kind());
     }
 
-    /** Like {@link #decode}, but returns empty for a seal. */
-    public static Optional<BinaryReader> decodeUnlessSeal(UUID clusterId, ChunkKey key, byte[] bytes) {
+    /** Like {@link #decode}, for a slot that may hold a seal. {@code readContent} must consume the whole body. */
+    public static <T> Slot<T> decodeSlot(
+            UUID clusterId, SystemChunkKey key, byte[] bytes, Function<BinaryReader, Slot.Written<T>> readContent) {
+        Envelope envelope = parse(clusterId, key, bytes);
+        Slot<T> slot = envelope.kind == ObjectKind.SEAL
+                ? new Slot.Sealed<>(envelope.body.readBoolean() ? key.offset() : 0)
+                : readContent.apply(envelope.requireKind(key.kind()));
+        envelope.body.expectEnd();
+        return slot;
+    }
+
+    /** Verifies the envelope at the start of {@code bytes}, and returns whether it is a seal. */
+    public static boolean isSeal(UUID clusterId, SystemChunkKey key, byte[] bytes) {
+        return parse(clusterId, key, bytes).kind == ObjectKind.SEAL;
+    }
+
+    private BinaryReader requireKind(ObjectKind expectedKind) {
+        body.check(kind == expectedKind, "expected kind %s, found %s", expectedKind, kind);
+        return body;
+    }
+
+    private static Envelope parse(UUID clusterId, ChunkKey key, byte[] bytes) {
         Envelope envelope = parse(key.format(), bytes);
-        BinaryReader body = envelope.body;
-        body.check(
+        envelope.body.check(
                 envelope.clusterId.equals(clusterId),
                 "expected cluster id %s, found %s",
                 clusterId,
                 envelope.clusterId);
-        if (envelope.kind == ObjectKind.SEAL) {
-            return Optional.empty();
-        }
-        body.check(envelope.kind == key.kind(), "expected kind %s, found %s", key.kind(), envelope.kind);
-        return Optional.of(body);
+        return envelope;
     }
 
     static Envelope parse(String key, byte[] bytes) {

@@ -5,8 +5,12 @@ public sealed interface Slot<T> {
     /** No object. This says nothing about any later time. */
     record Absent<T>() implements Slot<T> {}
 
-    /** A seal. */
-    record Sealed<T>() implements Slot<T> {}
+    /**
+     * A seal.
+     *
+     * @param committedOffset the seal's own offset if the epoch's owner wrote it, or 0 if a contender did
+     */
+    record Sealed<T>(long committedOffset) implements Slot<T> {}
 
     /**
      * Content that the epoch's owner wrote.

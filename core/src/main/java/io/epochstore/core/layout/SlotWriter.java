@@ -30,7 +30,7 @@ public final class SlotWriter {
         if (Arrays.equals(stored, expected)) {
             return;
         }
-        if (Envelope.decodeUnlessSeal(store.clusterId(), key, stored).isEmpty()) {
+        if (Envelope.isSeal(store.clusterId(), key, stored)) {
             throw new FencedException(key, "the slot is sealed");
         }
         throw new CorruptObjectException(key, "it holds neither a seal nor its owner's content");

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the journal records of a live table chunk: enough to choose it for a lookup and to read its index in one GET.
  *
- * @param firstKey the lowest row key; must not be modified
- * @param lastKey the highest row key; must not be modified
+ * @param firstKey an inclusive lower bound on the row keys, without user text; must not be modified
+ * @param lastKey an inclusive upper bound on the row keys, without user text; must not be modified
  */
 @SuppressWarnings("ArrayRecordComponent") // Row keys are arrays throughout; equals and hashCode use their content.
 public record TableChunkDescriptor(

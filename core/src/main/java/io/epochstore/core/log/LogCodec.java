@@ -18,7 +18,6 @@ import io.epochstore.core.log.LogOperation.SetRetention;
 import io.epochstore.core.log.LogOperation.TruncateSegment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 
 /** The stored format of log headers, specified in {@code docs/formats/log.md}. A group is one segment's operations. */
@@ -44,17 +43,15 @@ final class LogCodec {
 
     /** Decodes a slot from {@code bytes}, which must include its whole envelope. */
     static Slot<LogHeader> decode(UUID clusterId, LogKey key, byte[] bytes) {
-        Optional<BinaryReader> content = Envelope.decodeUnlessSeal(clusterId, key, bytes);
-        if (content.isEmpty()) {
-            return new Slot.Sealed<>();
-        }
-        BinaryReader body = content.get();
+        return Envelope.decodeSlot(
+                clusterId, key, bytes, body -> readHeader(body, key, Envelope.readLength(key.format(), bytes)));
+    }
+
+    private static Slot.Written<LogHeader> readHeader(BinaryReader body, LogKey key, int envelopeBytes) {
         long committedOffset = body.readVarLong();
         long commitTimeMillis = body.readLong();
         List<List<LogOperation>> groups = body.readList(LogCodec::readGroup);
-        body.expectEnd();
         try {
-            int envelopeBytes = Envelope.readLength(key.format(), bytes);
             return new Slot.Written<>(
                     buildHeader(key, committedOffset, commitTimeMillis, groups, envelopeBytes), committedOffset);
         } catch (IllegalArgumentException | ArithmeticException exception) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
 import io.epochstore.core.table.KeyBound;
+import io.epochstore.core.table.UserTextRange;
 import java.nio.ByteBuffer;
 
 /** The tables that share the tree, and their key encoding. The prefixes are part of the stored format. */
@@ -11,7 +12,7 @@ enum Table {
     // Frequently rewritten tables are adjacent, so that merging them rewrites few chunks of extents.
     COUNTERS(1),
     AUDIT_STATE(2),
-    SEGMENT_NAMES(3),
+    SEGMENT_NAMES(UserTextRange.PREFIX),
     SEGMENTS(4),
     SEGMENT_PROGRESS(5),
     PENDING_MARKS(6),

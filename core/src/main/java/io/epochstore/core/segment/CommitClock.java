@@ -24,6 +24,11 @@ final class CommitClock {
         this.anchorNanos = clock.nanoTime();
     }
 
+    /** Takes note of an earlier epoch's commit time, which outlasts a takeover while the store's clock is behind. */
+    void raiseAnchor(long commitTimeMillis) {
+        anchorMillis = Math.max(anchorMillis, commitTimeMillis);
+    }
+
     long readTimeMillis() {
         long nowNanos = clock.nanoTime();
         long nodeMillis = clock.currentTimeMillis();

@@ -106,6 +106,7 @@ final class GroupCommit implements LogWriter.Listener {
     /** Keeps commit times from decreasing, across epochs too, so that a lookup by time can use binary search. */
     void advanceCommitTime(long timeMillis) {
         commitTimeMillis = Math.max(commitTimeMillis, timeMillis);
+        commitClock.raiseAnchor(timeMillis);
     }
 
     void addOperation(LogOperation operation, int chargeBytes) {
@@ -184,7 +185,7 @@ final class GroupCommit implements LogWriter.Listener {
         timer.cancel();
         Clock clock = context.environment().clock();
         nextWriteNanos = clock.nanoTime() + settings.interval().toNanos();
-        advanceCommitTime(commitClock.readTimeMillis());
+        commitTimeMillis = Math.max(commitTimeMillis, commitClock.readTimeMillis());
         writer.write(openBatch, commitTimeMillis);
         inFlight.addLast(takeOpenGroup());
         inFlight.getLast().commands.forEach(Command::releasePayloads);

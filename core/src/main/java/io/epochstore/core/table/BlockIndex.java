@@ -47,7 +47,8 @@ final class BlockIndex {
         reader.check(
                 offset == dataSizeBytes
                         && !entries.isEmpty()
-                        && Arrays.equals(entries.getLast().lastKey(), chunk.lastKey()),
+                        && Arrays.equals(
+                                UserTextRange.widenUpperBound(entries.getLast().lastKey()), chunk.lastKey()),
                 "index of %s blocks and %s bytes does not match descriptor %s",
                 entries.size(),
                 offset,

@@ -36,7 +36,7 @@ final class TableChunkBuilder {
     /** Returns a builder with the next of {@code rows}: at least one, and as many as reach {@code targetSizeBytes}. */
     static TableChunkBuilder fillFrom(Iterator<Row> rows, int blockSizeBytes, int targetSizeBytes) {
         var builder = new TableChunkBuilder(blockSizeBytes, rows.next());
-        while (builder.blockOffset + builder.block.getSizeBytes() < targetSizeBytes && rows.hasNext()) {
+        while (!builder.isFull(targetSizeBytes) && rows.hasNext()) {
             builder.addRow(rows.next());
         }
         return builder;
@@ -50,7 +50,19 @@ final class TableChunkBuilder {
         sections.add(footer);
         byte[] bytes = Bytes.concat(sections.toArray(byte[][]::new));
         return new EncodedChunk(
-                new TableChunkDescriptor(key, level, bytes.length, footer.length, firstKey, lastKey), index, bytes);
+                new TableChunkDescriptor(
+                        key,
+                        level,
+                        bytes.length,
+                        footer.length,
+                        UserTextRange.widenLowerBound(firstKey),
+                        UserTextRange.widenUpperBound(lastKey)),
+                index,
+                bytes);
+    }
+
+    private boolean isFull(int targetSizeBytes) {
+        return blockOffset + block.getSizeBytes() >= targetSizeBytes && !UserTextRange.contains(lastKey);
     }
 
     private void addRow(Row row) {

@@ -141,7 +141,10 @@ final class SlotScanner<T> {
         for (int index = 0; index < offsets.size(); index++) {
             switch (slots.get(index)) {
                 case Slot.Absent<T> _ -> {}
-                case Slot.Sealed<T> _ -> seals.add(offsets.get(index));
+                case Slot.Sealed<T> seal -> {
+                    seals.add(offsets.get(index));
+                    provenOffset = Math.max(provenOffset, seal.committedOffset());
+                }
                 case Slot.Written<T> written -> {
                     contents.put(offsets.get(index), written.content());
                     provenOffset = Math.max(provenOffset, written.committedOffset());

@@ -57,15 +57,10 @@ final class SlotSealer {
                 sealOffset, Math.max(sealOffset + sequence.getWindow() - 1, scanner.getHighestSealOffset()));
     }
 
-    /** Creates a seal at {@code key} unless the slot is occupied. Blocks. */
-    CreateResult createSeal(SystemChunkKey key) {
-        return store.createObject(key, Envelope.encodeSeal(store.clusterId(), key));
-    }
-
     private <T> Slot<T> sealOrRead(SlotSequence<T> sequence, long offset) {
         SystemChunkKey key = sequence.getKey(offset);
-        if (createSeal(key) == CreateResult.CREATED) {
-            return new Slot.Sealed<>();
+        if (store.createObject(key, Envelope.encodeSeal(store.clusterId(), key)) == CreateResult.CREATED) {
+            return new Slot.Sealed<>(0);
         }
         Slot<T> slot = sequence.readSlot(offset);
         if (slot instanceof Slot.Absent) {

@@ -4,6 +4,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.Envelope;
 import io.epochstore.core.layout.EpochKey;
 import io.epochstore.core.layout.FencedException;
 import io.epochstore.core.layout.IncompatibleStoreException;
@@ -53,13 +54,18 @@ public final class Takeover {
      * Seals an owner's own epoch in one round, which saves its successor two. Safe at any time: a slot that turns out to
      * be occupied only makes the successor seal a later one.
      *
-     * @param position the owner's epoch and its first free journal and log slots
+     * @param position the owner's epoch and its lowest uncommitted journal and log slots
      */
     public static void sealOwnEpoch(ContainerStore store, Scheduler scheduler, TakeoverHint position) {
         List<SystemChunkKey> keys = List.of(
                 new JournalKey(store.containerId(), position.epoch(), position.journalOffset()),
                 new LogKey(store.containerId(), position.epoch(), position.logOffset()));
-        Parallel.forEach(scheduler, "self-seal", keys.size(), keys, new SlotSealer(store, scheduler)::createSeal);
+        Parallel.forEach(
+                scheduler,
+                "self-seal",
+                keys.size(),
+                keys,
+                key -> store.createObject(key, Envelope.encodeOwnerSeal(store.clusterId(), key)));
     }
 
     /**

@@ -11,8 +11,25 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.fsck.Fsck;
+import io.epochstore.core.fsck.FsckOptions;
+import io.epochstore.core.fsck.FsckReport;
+import io.epochstore.core.journal.JournalEdit;
+import io.epochstore.core.journal.JournalWriter;
 import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.Format;
+import io.epochstore.core.layout.TableChunkDescriptor;
+import io.epochstore.core.layout.TableKey;
+import io.epochstore.core.metadata.ExtentRow;
+import io.epochstore.core.metadata.MetadataBulkLoader;
+import io.epochstore.core.metadata.SegmentRow;
+import io.epochstore.core.table.BlockCache;
+import io.epochstore.core.table.TableStore;
+import io.epochstore.core.takeover.RecoveredState;
+import io.epochstore.core.takeover.Takeover;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.simulator.SimulatedObjectStore;
@@ -28,14 +45,19 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A simulated store and nodes for one container, with blocking helpers. Fails a scenario that leaks memory. */
 final class TestCluster {
     static final int CONTAINER_ID = 3;
+    static final StoreFault TRANSIENT_FAILURE = new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT);
+    static final StoreFault REJECTION = new StoreFault.Fail(ObjectStoreException.Kind.REJECTED);
     private static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 4, List.of("bucket"));
     private static final int SEED_COUNT = 5;
 
@@ -91,6 +113,33 @@ final class TestCluster {
                 cluster.closeAndCheckLeaks();
             });
         }
+    }
+
+    /** Writes a first epoch whose tables hold {@code segment} and {@code extents}, but none of their chunks. */
+    void preloadSegment(SegmentRow segment, List<ExtentRow> extents) {
+        var objects = new ContainerStore(store.getBackingStore(), CLUSTER.clusterId(), CONTAINER_ID);
+        var tables = new TableStore(objects, environment.scheduler(), new BlockCache(0), config.table());
+        var nextOffset = new AtomicLong();
+        List<TableChunkDescriptor> chunks = MetadataBulkLoader.loadTables(
+                tables,
+                List.of(segment),
+                extents.iterator(),
+                segment.segmentId() / Format.MAX_CONTAINERS + 1,
+                () -> new TableKey(CONTAINER_ID, Format.FIRST_EPOCH, nextOffset.getAndIncrement()));
+        List<JournalEdit> edits = new ArrayList<>();
+        chunks.forEach(chunk -> edits.add(new JournalEdit.AddIntent(chunk.key())));
+        edits.add(new JournalEdit.ReplaceTables(List.of(), chunks));
+        RecoveredState state = new Takeover(objects, environment).claim("loader", TakeoverHint.NONE);
+        await(new JournalWriter(objects, environment, state.journal()).submit(edits));
+    }
+
+    /** Checks the whole store, without latency or faults. */
+    FsckReport runFsck() {
+        return runFsck(FsckOptions.FULL);
+    }
+
+    FsckReport runFsck(FsckOptions options) {
+        return new Fsck(store.getBackingStore(), CLUSTER, environment, options).run();
     }
 
     Container createContainer(String nodeId, int containerId) {
@@ -173,8 +222,22 @@ final class TestCluster {
         return release;
     }
 
+    /** Replaces the fault injector with one that applies {@code fault} to the requests that match. */
+    void injectFault(Predicate<StoreRequest> matcher, StoreFault fault) {
+        store.setFaultInjector(request -> matcher.test(request) ? fault : new StoreFault.None());
+    }
+
+    void clearFaults() {
+        store.setFaultInjector(_ -> new StoreFault.None());
+    }
+
+    /** Returns the live, mutable content of the store. */
+    NavigableMap<String, byte[]> getObjects() {
+        return store.getBackingStore().getObjects();
+    }
+
     List<String> findKeys(String keyPart) {
-        return store.getBackingStore().getObjects().keySet().stream()
+        return getObjects().keySet().stream()
                 .filter(key -> key.contains(keyPart))
                 .toList();
     }
