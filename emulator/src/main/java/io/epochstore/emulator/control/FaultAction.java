@@ -27,7 +27,10 @@ public sealed interface FaultAction {
         }
     }
 
-    /** Answers 503 SlowDown to the selected requests that exceed {@code requestsPerSecond}. */
+    /**
+     * Answers 503 SlowDown to the selected requests that exceed {@code requestsPerSecond}. A DeleteObjects counts once for
+     * each key, at the expense of the requests that follow it.
+     */
     record Throttle(double requestsPerSecond) implements FaultAction {
         public Throttle {
             checkArgument(requestsPerSecond > 0, "requestsPerSecond %s is not positive", requestsPerSecond);

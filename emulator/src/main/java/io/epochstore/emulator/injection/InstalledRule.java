@@ -44,14 +44,14 @@ final class InstalledRule {
         return (rule.clients().isEmpty() || rule.clients().contains(client))
                 && (rule.operations().isEmpty() || rule.operations().contains(operation))
                 && keys.stream().anyMatch(keyPredicate)
-                && sampleMatch();
+                && sampleMatch(keys.size());
     }
 
-    private synchronized boolean sampleMatch() {
+    private synchronized boolean sampleMatch(int keyCount) {
         if (isDisabled
                 || matchCount >= rule.maxCount()
                 || random.nextDouble() >= rule.fraction()
-                || (rateLimiter != null && rateLimiter.tryAcquire())) {
+                || (rateLimiter != null && rateLimiter.tryAcquire(keyCount))) {
             return false;
         }
         matchCount++;

@@ -2,6 +2,7 @@ package io.epochstore.harness.fault;
 
 import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
+import io.epochstore.emulator.control.Operation;
 import io.epochstore.harness.admin.Takeover;
 import io.epochstore.harness.cluster.LocalCluster;
 import io.epochstore.harness.task.TaskGroup;
@@ -82,6 +83,7 @@ public final class FaultDriver implements AutoCloseable {
                 injectStoreFault(
                         fault,
                         List.of(FaultRule.of(new FaultAction.LoseResponse()).withFraction(fault.fraction())));
+            case STORE_THROTTLE -> throttleWrites(fault);
             case WRITER_RECONNECT -> recordReconnection(fault);
             // The load generator truncates. Collection must not disturb appends, so no container is excused.
             case MASS_TRUNCATE ->
@@ -116,6 +118,16 @@ public final class FaultDriver implements AutoCloseable {
     private void injectStoreFault(Fault fault, List<FaultRule> rules) throws InterruptedException {
         try (var _ = log.startFault(fault.type(), "all nodes", listAllContainers());
                 var _ = context.emulators().installRules(rules)) {
+            context.sleepForDuration(fault);
+        }
+    }
+
+    /** Names no container: deletions must yield to appends, so the fault stays in the steady-state figures. */
+    private void throttleWrites(Fault fault) throws InterruptedException {
+        FaultRule rule =
+                FaultRule.of(new FaultAction.Throttle(fault.count())).withOperations(Operation.PUT, Operation.DELETE);
+        try (var _ = log.startFault(fault.type(), "all nodes", List.of());
+                var _ = context.emulators().installRules(List.of(rule))) {
             context.sleepForDuration(fault);
         }
     }

@@ -7,6 +7,7 @@ import io.epochstore.harness.workload.SegmentPlan;
 import io.epochstore.harness.workload.Shard;
 import io.epochstore.harness.workload.Workload;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /** The inputs and the result sinks that all parts of one shard's load share. */
 record LoadContext(
@@ -15,7 +16,8 @@ record LoadContext(
         Shard shard,
         PreloadedBytes preloadedBytes,
         Violations violations,
-        ProgressMeter meter) {
+        ProgressMeter meter,
+        LongAccumulator maxRemovalMicros) {
     /** Returns a generator that depends only on the workload's seed, the shard and {@code purpose}. */
     SplittableRandom createRandom(String purpose) {
         return Seeds.createRandom(workload.seed(), purpose + " of shard " + shard.index());

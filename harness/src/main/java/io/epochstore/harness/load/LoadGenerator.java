@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.IntStream;
 
 /**
@@ -53,7 +54,13 @@ public final class LoadGenerator implements AutoCloseable {
         Violations violations = new Violations();
         this.workload = workload;
         context = new LoadContext(
-                workload, new SegmentPlan(workload), shard, preloadedBytes, violations, new ProgressMeter());
+                workload,
+                new SegmentPlan(workload),
+                shard,
+                preloadedBytes,
+                violations,
+                new ProgressMeter(),
+                new LongAccumulator(Math::max, 0));
         senders = new AppendSenders(context, createClientConfig(workload, nodeAddresses));
         tailReaders = new TailReaders(violations);
         segments = new SegmentSet(context, senders::getClient, tailReaders);
@@ -110,7 +117,8 @@ public final class LoadGenerator implements AutoCloseable {
                     sent.sizeBytes(),
                     sent.sendLagP99Micros(),
                     cpuSeconds,
-                    expiryReader.getExpiredUnreadBytes());
+                    expiryReader.getExpiredUnreadBytes(),
+                    context.maxRemovalMicros().get());
         }
         tailReaders.close();
         tailReaders.getTraces().forEach(TailTrace::checkCompleteness);

@@ -4,6 +4,7 @@ import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.harness.task.TaskGroup;
 import io.epochstore.harness.task.Tasks;
+import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.trace.SegmentTrace;
 import io.epochstore.harness.verify.VerifyingReader;
 import io.epochstore.protocol.v1.ErrorReason;
@@ -77,7 +78,7 @@ final class LoadSegment {
     void truncateToLength() throws InterruptedException, ExecutionException {
         long length = trace.getProvenState().length();
         trace.recordTruncationRequest(length);
-        reader.checkResponse(id -> client.truncateSegment(id, length));
+        measureRemoval(() -> reader.checkResponse(id -> client.truncateSegment(id, length)));
         trace.recordTruncation(length);
     }
 
@@ -105,7 +106,13 @@ final class LoadSegment {
         Tasks.waitUntil(LoadGenerator.DRAIN_TIMEOUT, () -> !trace.hasUnresolvedAppends());
         reader.checkRange(trace.getSegment().preloadedLength(), trace.getVerifiableLength());
         trace.recordDeletionRequest();
-        client.deleteSegment(trace.getSegment().id()).get();
+        measureRemoval(() -> client.deleteSegment(trace.getSegment().id()).get());
+    }
+
+    private void measureRemoval(TaskGroup.Task request) throws InterruptedException, ExecutionException {
+        long startMicros = RunClock.readMicros();
+        request.run();
+        context.maxRemovalMicros().accumulate(RunClock.readMicros() - startMicros);
     }
 
     private List<LoadWriter> openWriters(List<Integer> numbers) throws InterruptedException, ExecutionException {

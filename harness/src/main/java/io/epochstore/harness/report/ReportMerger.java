@@ -141,6 +141,8 @@ public final class ReportMerger {
     }
 
     private void addLatencies() {
+        long removalMicros = findShardMaximum(shard -> shard.load().maxRemovalMicros());
+        putNumber("removalAckMaxMs", removalMicros == 0 ? null : removalMicros / 1000.0);
         Histogram acknowledgements = mergeHistograms(Metric.ACK);
         putPercentile("ackP50Ms", acknowledgements, 50);
         putPercentile("ackP99Ms", acknowledgements, 99);

@@ -10,6 +10,7 @@ import io.epochstore.harness.workload.Shard;
  * @param sendLagP99Micros the 99th percentile of the delay between an append's scheduled and actual send times
  * @param cpuSeconds the generator process's CPU time in the window, verification included
  * @param expiredUnreadBytes bytes acknowledged near a takeover or fault that were removed before they were read back
+ * @param maxRemovalMicros the latency of the slowest truncation or deletion, or 0 if there was none
  */
 public record LoadSummary(
         Shard shard,
@@ -17,4 +18,5 @@ public record LoadSummary(
         long offeredBytes,
         long sendLagP99Micros,
         double cpuSeconds,
-        long expiredUnreadBytes) {}
+        long expiredUnreadBytes,
+        long maxRemovalMicros) {}

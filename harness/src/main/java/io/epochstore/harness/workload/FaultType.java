@@ -18,6 +18,7 @@ public enum FaultType {
     COORDINATOR_OUTAGE(Category.COORDINATOR),
     STORE_ERRORS(Category.STORE),
     STORE_SLOWDOWN(Category.STORE),
+    STORE_THROTTLE(Category.STORE),
     STORE_LOST_RESPONSES(Category.STORE),
     MASS_TRUNCATE(Category.CLIENT),
     WRITER_RECONNECT(Category.CLIENT);

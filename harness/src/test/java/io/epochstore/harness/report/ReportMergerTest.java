@@ -115,8 +115,8 @@ class ReportMergerTest {
                         new Append(1, 1, 1_000_000, toMicros(sendSeconds)),
                         segment.getVerifiableLength(),
                         toMicros(sendSeconds + latencySeconds))));
-        LoadSummary summary =
-                new LoadSummary(new Shard(containerId, 2), WINDOW, segment.getVerifiableLength(), sendLagMicros, 1, 0);
+        LoadSummary summary = new LoadSummary(
+                new Shard(containerId, 2), WINDOW, segment.getVerifiableLength(), sendLagMicros, 1, 0, 0);
         ShardTrace trace = new ShardTrace(summary, List.of(segment), List.of(), List.of(), List.of(), violations);
         return new ShardResult(summary, TraceAnalyzer.analyzeTrace(trace, cluster), 0, 0, 0, violations.toSummary());
     }
