@@ -2,8 +2,6 @@ package io.epochstore.core.container;
 
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.log.LogHeader;
-import io.epochstore.core.log.LogOperation;
-import io.epochstore.core.log.SegmentOperations;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The cumulative load of a container instance, over all its epochs. Thread-safe. */
@@ -13,16 +11,8 @@ record LoadCounters(AtomicLong appendCount, AtomicLong appendedBytes, AtomicLong
     }
 
     void recordCommit(LogHeader header) {
-        long count = 0;
-        long bytes = 0;
-        for (SegmentOperations section : header.segments()) {
-            bytes += section.payloadLength();
-            for (LogOperation operation : section.operations()) {
-                count += operation instanceof LogOperation.AppendData ? 1 : 0;
-            }
-        }
-        appendCount.addAndGet(count);
-        appendedBytes.addAndGet(bytes);
+        appendCount.addAndGet(header.getAppendCount());
+        appendedBytes.addAndGet(header.getPayloadBytes());
     }
 
     ContainerStatus.Load toLoad() {

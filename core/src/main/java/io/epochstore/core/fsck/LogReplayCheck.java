@@ -30,7 +30,7 @@ final class LogReplayCheck {
         rows.forEach(row -> putSegment(row.segmentId(), row.name(), row.startOffset(), row.length()));
         for (LogHeader header : inspector.getVersion().liveLog()) {
             for (SegmentOperations group : header.segments()) {
-                group.operations().forEach(operation -> applyOperation(header.key(), operation));
+                group.decodeOperations().forEach(operation -> applyOperation(header.key(), operation));
             }
         }
         return List.copyOf(segments.values());

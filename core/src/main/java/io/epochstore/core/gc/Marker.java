@@ -8,7 +8,6 @@ import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.Parallel;
 import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogOperation;
-import io.epochstore.core.log.SegmentOperations;
 import io.epochstore.core.metadata.MetadataBatch;
 import io.epochstore.core.metadata.MetadataView;
 import java.time.Duration;
@@ -61,12 +60,9 @@ final class Marker {
     }
 
     void onCommitted(LogHeader header) {
-        for (SegmentOperations segment : header.segments()) {
-            for (LogOperation operation : segment.operations()) {
-                if (operation instanceof LogOperation.TruncateSegment
-                        || operation instanceof LogOperation.DeleteSegment) {
-                    lastRemovalChunk = header.key();
-                }
+        for (LogOperation operation : header.getControlOperations()) {
+            if (operation instanceof LogOperation.TruncateSegment || operation instanceof LogOperation.DeleteSegment) {
+                lastRemovalChunk = header.key();
             }
         }
     }

@@ -2,27 +2,33 @@ package io.epochstore.core.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
+import io.epochstore.core.layout.Envelope;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.log.LogOperation.AppendData;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.UUID;
 
 /** Collects the operations of one group commit. Not thread-safe. The caller bounds its size. */
 public final class LogBatch {
-    private record Group(List<LogOperation> operations, List<ByteBuf> payloads) {}
+    private record Entry(long segmentId, LogOperation operation, ByteBuf payload) implements Comparable<Entry> {
+        @Override
+        public int compareTo(Entry other) {
+            return Long.compare(segmentId, other.segmentId);
+        }
+    }
 
-    private final NavigableMap<Long, Group> groupsBySegment = new TreeMap<>();
-    private int payloadBytes;
+    private final List<Entry> entries = new ArrayList<>();
 
     /** Adds an operation that has no payload. */
     public void add(LogOperation operation) {
         checkArgument(!(operation instanceof AppendData), "%s needs a payload", operation);
-        addToGroup(operation);
+        entries.add(new Entry(operation.segmentId(), operation, Unpooled.EMPTY_BUFFER));
     }
 
     /**
@@ -36,43 +42,31 @@ public final class LogBatch {
                 "append length %s differs from payload length %s",
                 append.length(),
                 payload.readableBytes());
-        payloadBytes = Math.addExact(payloadBytes, append.length());
-        addToGroup(append).payloads().add(payload);
+        entries.add(new Entry(append.segmentId(), append, payload));
     }
 
     public boolean isEmpty() {
-        return groupsBySegment.isEmpty();
+        return entries.isEmpty();
     }
 
-    public int getPayloadBytes() {
-        return payloadBytes;
-    }
-
-    /** Copies the header and the payloads into one new buffer. This is the only copy of a payload in a node. */
+    /** Copies the header and the payloads into one new buffer.  */
     LogChunk assembleChunk(
             UUID clusterId, LogKey key, long committedOffset, long commitTimeMillis, ByteBufAllocator allocator) {
-        List<List<LogOperation>> groups =
-                groupsBySegment.values().stream().map(Group::operations).toList();
-        byte[] envelope = LogCodec.encode(clusterId, key, committedOffset, commitTimeMillis, groups);
-        LogHeader header = LogCodec.buildHeader(key, committedOffset, commitTimeMillis, groups, envelope.length);
+        // The sort is stable, so each segment's operations stay in commit order.
+        Collections.sort(entries);
+        byte[] body = LogCodec.encodeBody(
+                committedOffset, commitTimeMillis, new ArrayList<>(Lists.transform(entries, Entry::operation)));
+        byte[] envelope = Envelope.encode(clusterId, key, body);
+        var header = new LogHeader(key, body, envelope.length);
         ByteBuf bytes = allocator.buffer(header.sizeBytes(), header.sizeBytes());
         try {
             bytes.writeBytes(envelope);
-            for (Group group : groupsBySegment.values()) {
-                for (ByteBuf payload : group.payloads()) {
-                    bytes.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
-                }
+            for (Entry entry : entries) {
+                bytes.writeBytes(entry.payload, entry.payload.readerIndex(), entry.payload.readableBytes());
             }
             return new LogChunk(header, bytes.retain());
         } finally {
             bytes.release();
         }
-    }
-
-    private Group addToGroup(LogOperation operation) {
-        Group group = groupsBySegment.computeIfAbsent(
-                operation.segmentId(), _ -> new Group(new ArrayList<>(), new ArrayList<>()));
-        group.operations().add(operation);
-        return group;
     }
 }

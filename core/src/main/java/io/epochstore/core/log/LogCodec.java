@@ -1,12 +1,9 @@
 package io.epochstore.core.log;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.layout.BinaryReader;
 import io.epochstore.core.layout.BinaryWriter;
 import io.epochstore.core.layout.Envelope;
-import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.Slot;
 import io.epochstore.core.log.LogOperation.AppendData;
@@ -30,15 +27,27 @@ final class LogCodec {
     private static final int DELETE_SEGMENT = 6;
     private static final int SET_RETENTION = 7;
 
+    private static final int TYPICAL_OPERATION_BYTES = 48;
+
     private LogCodec() {}
 
-    static byte[] encode(
-            UUID clusterId, LogKey key, long committedOffset, long commitTimeMillis, List<List<LogOperation>> groups) {
-        BinaryWriter body = new BinaryWriter(4096)
+    /** Returns the body of the envelope. {@code operations} are sorted by segment id. */
+    static byte[] encodeBody(long committedOffset, long commitTimeMillis, List<LogOperation> operations) {
+        List<List<LogOperation>> groups = new ArrayList<>();
+        int startIndex = 0;
+        for (int index = 1; index <= operations.size(); index++) {
+            if (index == operations.size()
+                    || operations.get(index).segmentId()
+                            != operations.get(startIndex).segmentId()) {
+                groups.add(operations.subList(startIndex, index));
+                startIndex = index;
+            }
+        }
+        return new BinaryWriter((operations.size() + 1) * TYPICAL_OPERATION_BYTES)
                 .writeVarLong(committedOffset)
                 .writeLong(commitTimeMillis)
-                .writeList(groups, LogCodec::writeGroup);
-        return Envelope.encode(clusterId, key, body.toByteArray());
+                .writeList(groups, LogCodec::writeGroup)
+                .toByteArray();
     }
 
     /** Decodes a slot from {@code bytes}, which must include its whole envelope. */
@@ -48,76 +57,16 @@ final class LogCodec {
     }
 
     private static Slot.Written<LogHeader> readHeader(BinaryReader body, LogKey key, int envelopeBytes) {
-        long committedOffset = body.readVarLong();
-        long commitTimeMillis = body.readLong();
-        List<List<LogOperation>> groups = body.readList(LogCodec::readGroup);
         try {
-            return new Slot.Written<>(
-                    buildHeader(key, committedOffset, commitTimeMillis, groups, envelopeBytes), committedOffset);
+            var header = new LogHeader(key, body.readRawBytes(body.getRemaining()), envelopeBytes);
+            return new Slot.Written<>(header, header.committedOffset());
         } catch (IllegalArgumentException | ArithmeticException exception) {
             throw body.newCorruption("invalid log header: " + exception.getMessage());
         }
     }
 
-    /** Computes payload positions. Both assembly and decoding use it, so both check the window and contiguity. */
-    static LogHeader buildHeader(
-            LogKey key,
-            long committedOffset,
-            long commitTimeMillis,
-            List<List<LogOperation>> groups,
-            int envelopeBytes) {
-        checkArgument(
-                committedOffset <= key.offset() && key.offset() - committedOffset < Format.LOG_WINDOW,
-                "slot %s is outside the window at committedOffset %s",
-                key.offset(),
-                committedOffset);
-        List<SegmentOperations> segments = new ArrayList<>(groups.size());
-        int position = envelopeBytes;
-        long previousId = -1;
-        for (List<LogOperation> group : groups) {
-            SegmentOperations segment = buildSegment(group, position);
-            checkArgument(
-                    segment.segmentId() > previousId, "segment %s follows segment %s", segment.segmentId(), previousId);
-            previousId = segment.segmentId();
-            position = Math.addExact(position, segment.payloadLength());
-            segments.add(segment);
-        }
-        return new LogHeader(key, committedOffset, commitTimeMillis, segments, position);
-    }
-
-    private static SegmentOperations buildSegment(List<LogOperation> group, int payloadPosition) {
-        long startOffset = 0;
-        int payloadLength = 0;
-        for (LogOperation operation : group) {
-            if (operation instanceof AppendData append) {
-                if (payloadLength == 0) {
-                    startOffset = append.offset();
-                }
-                checkArgument(
-                        append.getEndOffset() > append.offset(),
-                        "append at offset %s has invalid length %s",
-                        append.offset(),
-                        append.length());
-                checkArgument(
-                        append.offset() == startOffset + payloadLength,
-                        "append has offset %s, expected %s",
-                        append.offset(),
-                        startOffset + payloadLength);
-                payloadLength = Math.addExact(payloadLength, append.length());
-            }
-        }
-        return new SegmentOperations(group.getFirst().segmentId(), group, startOffset, payloadPosition, payloadLength);
-    }
-
     private static void writeGroup(List<LogOperation> group, BinaryWriter writer) {
         writer.writeVarLong(group.getFirst().segmentId()).writeList(group, LogCodec::writeOperation);
-    }
-
-    private static List<LogOperation> readGroup(BinaryReader body) {
-        long segmentId = body.readVarLong();
-        List<LogOperation> group = body.readList(reader -> readOperation(reader, segmentId));
-        body.check(!group.isEmpty(), "segment %s has no operations", segmentId);
-        return group;
     }
 
     private static void writeOperation(LogOperation operation, BinaryWriter writer) {
@@ -149,7 +98,7 @@ final class LogCodec {
         }
     }
 
-    private static LogOperation readOperation(BinaryReader reader, long segmentId) {
+    static LogOperation readOperation(BinaryReader reader, long segmentId) {
         int tag = reader.readByte();
         return switch (tag) {
             case APPEND_DATA ->

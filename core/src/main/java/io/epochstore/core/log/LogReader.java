@@ -45,7 +45,7 @@ public final class LogReader {
         checkArgument(length > 0, "length %s is not positive", length);
         long alignedStart = offset;
         long alignedEnd = offset + length;
-        for (LogOperation operation : segment.operations()) {
+        for (LogOperation operation : segment.decodeOperations()) {
             if (operation instanceof AppendData append
                     && append.offset() < alignedEnd
                     && append.getEndOffset() > alignedStart) {
@@ -110,7 +110,7 @@ public final class LogReader {
 
     /** Verifies the appends of {@code segment} that start in {@code bytes}, the part of the chunk from {@code position}. */
     private static void verifyAppends(LogKey key, SegmentOperations segment, ByteBuf bytes, int position) {
-        for (LogOperation operation : segment.operations()) {
+        for (LogOperation operation : segment.decodeOperations()) {
             if (operation instanceof AppendData append) {
                 int index = segment.getPosition(append.offset()) - position;
                 if (index >= 0

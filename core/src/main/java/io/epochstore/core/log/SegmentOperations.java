@@ -7,15 +7,21 @@ import java.util.List;
 /**
  * One segment's part of a log chunk. Its payloads are contiguous both in the segment and in the chunk.
  *
- * @param operations in commit order
+ * @param index the index of this part in the segments of {@code header}
  * @param startOffset the segment offset of the first appended byte, or 0 if there is no append
  * @param payloadPosition the index of that byte in the log chunk
  * @param payloadLength the total length of the appends
  */
 public record SegmentOperations(
-        long segmentId, List<LogOperation> operations, long startOffset, int payloadPosition, int payloadLength) {
-    public SegmentOperations {
-        operations = List.copyOf(operations);
+        LogHeader header, int index, long segmentId, long startOffset, int payloadPosition, int payloadLength) {
+    /** Returns all operations in commit order. Each call decodes them again. */
+    public List<LogOperation> decodeOperations() {
+        return header.decodeOperations(index);
+    }
+
+    /** Returns the operations other than appends, in commit order. */
+    public List<LogOperation> getControlOperations() {
+        return header.sliceControlOperations(index);
     }
 
     public long getEndOffset() {

@@ -51,14 +51,7 @@ final class SegmentState {
     void apply(LogOperation operation) {
         checkState(!isDeleted(), "%s follows the deletion of its segment", operation);
         switch (operation) {
-            case LogOperation.AppendData append -> {
-                checkState(
-                        state == SegmentRow.State.OPEN && append.offset() == length,
-                        "%s does not continue an open segment of length %s",
-                        append,
-                        length);
-                length = append.getEndOffset();
-            }
+            case LogOperation.AppendData append -> appendBytes(append.offset(), append.length());
             case LogOperation.SealSegment _ -> state = SegmentRow.State.SEALED;
             case LogOperation.DeleteSegment _ -> state = SegmentRow.State.DELETED;
             case LogOperation.TruncateSegment truncate -> startOffset = truncate.startOffset();
@@ -70,9 +63,19 @@ final class SegmentState {
         }
     }
 
+    void appendBytes(long offset, int byteCount) {
+        checkState(state == SegmentRow.State.OPEN, "segment %s is appended to in state %s", id, state);
+        checkState(offset == length, "offset %s does not continue a segment of length %s", offset, length);
+        length += byteCount;
+    }
+
     /** Applies this segment's part of a committed log chunk. */
     void replay(SegmentOperations section, long commitTimeMillis) {
-        section.operations().forEach(this::apply);
+        if (section.getControlOperations().isEmpty()) {
+            appendBytes(section.startOffset(), section.payloadLength());
+        } else {
+            section.decodeOperations().forEach(this::apply);
+        }
         if (section.payloadLength() > 0) {
             lastCommitTimeMillis = commitTimeMillis;
         }

@@ -87,7 +87,8 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     private static void replaySegment(LogHeader header, SegmentOperations section, Map<Long, SegmentState> segments) {
-        if (section.operations().getFirst() instanceof LogOperation.CreateSegment create) {
+        List<LogOperation> controls = section.getControlOperations();
+        if (!controls.isEmpty() && controls.getFirst() instanceof LogOperation.CreateSegment create) {
             segments.put(section.segmentId(), new SegmentState(create));
         }
         SegmentState segment = segments.get(section.segmentId());
@@ -114,10 +115,10 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     Map<String, Optional<Long>> getNameChanges() {
         Map<String, Optional<Long>> changes = new LinkedHashMap<>();
         for (LiveChunk chunk : log) {
-            for (SegmentOperations section : chunk.getHeader().segments()) {
-                if (section.operations().getLast() instanceof LogOperation.DeleteSegment delete) {
+            for (LogOperation operation : chunk.getHeader().getControlOperations()) {
+                if (operation instanceof LogOperation.DeleteSegment delete) {
                     changes.put(delete.name(), Optional.empty());
-                } else if (section.operations().getFirst() instanceof LogOperation.CreateSegment create) {
+                } else if (operation instanceof LogOperation.CreateSegment create) {
                     changes.put(create.name(), Optional.of(create.segmentId()));
                 }
             }
@@ -131,7 +132,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         keys.forEach(key -> writers.put(key, new WriterState()));
         for (long segmentId : keys.stream().map(WriterKey::segmentId).distinct().toList()) {
             for (Section section : findSections(segmentId)) {
-                for (LogOperation operation : section.operations().operations()) {
+                for (LogOperation operation : section.operations().decodeOperations()) {
                     replayWriter(operation, section.getCommitTimeMillis(), writers::get);
                 }
             }
@@ -168,7 +169,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
             lastCommitTimeMillis = chunk.getHeader().commitTimeMillis();
             for (SegmentOperations section : chunk.getHeader().segments()) {
                 nextSerial = Math.max(nextSerial, section.segmentId() / Format.MAX_CONTAINERS + 1);
-                for (LogOperation operation : section.operations()) {
+                for (LogOperation operation : section.getControlOperations()) {
                     if (operation instanceof LogOperation.OpenWriter open) {
                         nextSerial = Math.max(nextSerial, open.generation() + 1);
                     }
@@ -188,7 +189,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         for (LiveChunk chunk : log) {
             for (SegmentOperations section : chunk.getHeader().segments()) {
                 replaySegment(chunk.getHeader(), section, segments);
-                for (LogOperation operation : section.operations()) {
+                for (LogOperation operation : section.decodeOperations()) {
                     replayWriter(
                             operation,
                             chunk.getHeader().commitTimeMillis(),

@@ -191,7 +191,7 @@ final class StateMachine {
                 offset,
                 append.payload().readableBytes(),
                 append.crc32c());
-        segment.apply(operation);
+        segment.appendBytes(offset, operation.length());
         writer.applyAppend(operation);
         log.addAppend(operation, append.payload());
         return offset;

@@ -131,12 +131,10 @@ public final class TailRegistry {
             }
         }
         // A seal or deletion follows the section's last append.
-        List<LogOperation> suffix = section.operations().reversed().stream()
-                .takeWhile(operation -> !(operation instanceof LogOperation.AppendData))
-                .toList();
-        if (suffix.contains(new LogOperation.SealSegment(subscription.segmentId))) {
+        List<LogOperation> controls = section.getControlOperations();
+        if (controls.contains(new LogOperation.SealSegment(subscription.segmentId))) {
             endSubscription(subscription, new TailEvent.EndOfSegment(subscription.id, subscription.nextOffset));
-        } else if (section.operations().getLast() instanceof LogOperation.DeleteSegment) {
+        } else if (!controls.isEmpty() && controls.getLast() instanceof LogOperation.DeleteSegment) {
             failSubscription(
                     subscription,
                     new ContainerException(

@@ -72,7 +72,7 @@ class LogFormatTest {
         var batch = new LogBatch();
         operations.forEach(batch::add);
         assertThat(readHeader(openReader(encodeBatch(batch))).segments())
-                .flatExtracting(SegmentOperations::operations)
+                .flatExtracting(SegmentOperations::decodeOperations)
                 .isEqualTo(operations);
     }
 
@@ -83,7 +83,7 @@ class LogFormatTest {
         assertThat(readHeader(openReader(encodeBatch(batch)))
                         .segments()
                         .getFirst()
-                        .operations())
+                        .decodeOperations())
                 .hasSize(10_000);
     }
 

@@ -167,7 +167,9 @@ final class TestNode {
     }
 
     private static long getOperationIndex(LogHeader header) {
-        return ((TruncateSegment) header.segments().getFirst().operations().getFirst()).startOffset();
+        return ((TruncateSegment)
+                        header.segments().getFirst().decodeOperations().getFirst())
+                .startOffset();
     }
 
     private final class Ownership implements LogWriter.Listener {
