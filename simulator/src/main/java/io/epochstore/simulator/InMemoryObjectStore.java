@@ -1,5 +1,7 @@
 package io.epochstore.simulator;
 
+import com.google.common.hash.Hashing;
+import io.epochstore.objectstore.ChecksummedBuffer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.objectstore.ByteRange;
@@ -44,7 +46,9 @@ public final class InMemoryObjectStore implements ObjectStore {
     @Override
     public CreateResult create(String key, ByteBuf content) {
         checkArgument(content.isReadable(), "content of %s is empty", key);
-        return objects.putIfAbsent(key, ByteBufUtil.getBytes(content)) == null
+        byte[] bytes = ByteBufUtil.getBytes(content);
+checkArgument(!(content instanceof ChecksummedBuffer checksummed) || checksummed.getCrc32c() == Hashing.crc32c().hashBytes(bytes).asInt(), "content of %s does not have its stated CRC32C", key);
+return objects.putIfAbsent(key, bytes) == null
                 ? CreateResult.CREATED
                 : CreateResult.ALREADY_EXISTS;
     }

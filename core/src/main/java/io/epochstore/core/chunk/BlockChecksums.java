@@ -1,5 +1,8 @@
 package io.epochstore.core.chunk;
 
+import java.util.zip.CRC32C;
+import java.nio.ByteBuffer;
+import java.util.List;
 import static io.epochstore.core.chunk.ChunkExtent.BLOCK_BYTES;
 
 import io.epochstore.core.layout.BinaryWriter;
@@ -31,12 +34,27 @@ final class BlockChecksums {
         this.seed = Checksums.computeCrc32c(identity, 0, identity.length);
     }
 
-    /** Returns the CRC32C of the block at {@code index} in the readable bytes of {@code blocks}. */
-    static int computeBlockCrc32c(ByteBuf blocks, int index) {
-        int start = index * BLOCK_BYTES;
-        int length = Math.min(BLOCK_BYTES, blocks.readableBytes() - start);
-        return Checksums.computeCrc32c(blocks, blocks.readerIndex() + start, length);
-    }
+    /** Returns the CRC32C of each of the {@code blockCount} blocks in the concatenation of {@code slices}. */
+static int[] computeBlockCrc32cs(List<ByteBuf> slices, int blockCount) {
+int[] blockCrc32cs = new int[blockCount];
+var checksum = new CRC32C();
+int position = 0;
+for (ByteBuf slice : slices) {
+for (ByteBuffer bytes : slice.nioBuffers()) {
+int endIndex = bytes.limit();
+while (bytes.position() < endIndex) {
+if (position % BLOCK_BYTES == 0) {
+checksum.reset();
+}
+int length = Math.min(endIndex - bytes.position(), BLOCK_BYTES - position % BLOCK_BYTES);
+checksum.update(bytes.limit(bytes.position() + length));
+blockCrc32cs[position / BLOCK_BYTES] = (int) checksum.getValue();
+position += length;
+}
+}
+}
+return blockCrc32cs;
+}
 
     /** Returns the stored table, given the plain CRC32C of each block by index. */
     byte[] encodeTable(IntUnaryOperator blockCrc32c) {
@@ -50,10 +68,11 @@ final class BlockChecksums {
     /** Verifies {@code blocks} against {@code entries} of the table. Both start at {@code firstBlockIndex}. */
     void verifyBlocks(int firstBlockIndex, ByteBuf blocks, ByteBuf entries) {
         int blockCount = Math.ceilDiv(blocks.readableBytes(), BLOCK_BYTES);
-        for (int index = 0; index < blockCount; index++) {
+        int[] blockCrc32cs = computeBlockCrc32cs(List.of(blocks), blockCount);
+for (int index = 0; index < blockCount; index++) {
             int blockIndex = firstBlockIndex + index;
             int stored = entries.getInt(entries.readerIndex() + index * Integer.BYTES);
-            int computed = applyMask(computeBlockCrc32c(blocks, index), blockIndex);
+            int computed = applyMask(blockCrc32cs[index], blockIndex);
             if (stored != computed) {
                 long offset = extent.startOffset() + (long) blockIndex * BLOCK_BYTES;
                 throw new CorruptObjectException(

@@ -1,5 +1,7 @@
 package io.epochstore.core.chunk;
 
+import io.epochstore.core.layout.Checksums;
+import io.epochstore.objectstore.ChecksummedBuffer;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.core.layout.ChunkKey;
@@ -20,16 +22,18 @@ import java.util.zip.CRC32C;
 public final class ChunkBuilder implements AutoCloseable {
     private final ContainerStore store;
     private final ChunkKey key;
-    private final CompositeByteBuf content;
+    private final ByteBufAllocator allocator;
+ private final List<ByteBuf> components = new ArrayList<>();
     private final List<ChunkExtent> extents = new ArrayList<>();
     private final CRC32C contentChecksum = new CRC32C();
-    private boolean finished;
+    private final CombinedChecksum objectChecksum = new CombinedChecksum();
+ private int sizeBytes;
+ private boolean finished;
 
     public ChunkBuilder(ContainerStore store, ChunkKey key, ByteBufAllocator allocator) {
         this.store = store;
         this.key = key;
-        // A composite copies all its components into one when their number exceeds its limit.
-        this.content = allocator.compositeBuffer(Integer.MAX_VALUE);
+        this.allocator = allocator;
     }
 
     /**
@@ -39,15 +43,15 @@ public final class ChunkBuilder implements AutoCloseable {
      */
     public ChunkExtent addExtent(long segmentId, long startOffset, List<ByteBuf> slices) {
         checkState(!finished, "chunk %s already has its footer", key);
-        int length = Math.toIntExact(
-                slices.stream().mapToLong(ByteBuf::readableBytes).sum());
-        var extent = new ChunkExtent(segmentId, startOffset, length, key, content.writerIndex());
-        slices.forEach(slice -> content.addComponent(true, slice.retainedSlice()));
-        ByteBuf blocks = content.slice(extent.position(), length);
-        byte[] table = new BlockChecksums(store.clusterId(), extent)
-                .encodeTable(blockIndex -> BlockChecksums.computeBlockCrc32c(blocks, blockIndex));
-        contentChecksum.update(table);
-        addMetadata(table);
+        int length = 0;
+for (ByteBuf slice : slices) {
+length = Math.addExact(length, slice.readableBytes());
+}
+var extent = new ChunkExtent(segmentId, startOffset, length, key, sizeBytes);
+int[] blockCrc32cs = addBlocks(extent, slices);
+byte[] table = new BlockChecksums(store.clusterId(), extent).encodeTable(blockIndex -> blockCrc32cs[blockIndex]);
+contentChecksum.update(table);
+addMetadata(table);
         extents.add(extent);
         return extent;
     }
@@ -62,7 +66,7 @@ public final class ChunkBuilder implements AutoCloseable {
         finished = true;
         byte[] footer = new ChunkFooter(extents, (int) contentChecksum.getValue()).encode(store.clusterId());
         addMetadata(footer);
-        if (store.objects().create(key.format(), content) == CreateResult.ALREADY_EXISTS) {
+        if (createObject() == CreateResult.ALREADY_EXISTS) {
             // An earlier attempt whose response was lost may have created the object.
             byte[] stored = store.objects()
                     .readBytes(key.format(), ByteRange.ofSuffix(footer.length))
@@ -71,17 +75,43 @@ public final class ChunkBuilder implements AutoCloseable {
                 throw new CorruptObjectException(key, "it exists with content that its owner did not write");
             }
         }
-        return content.readableBytes();
+        return sizeBytes;
     }
 
     /** Releases the builder's references. */
     @Override
     public void close() {
-        content.release();
+        components.forEach(ByteBuf::release);
+components.clear();
     }
 
-    /** One heap component would make the whole composite non-direct, which a transport then copies. */
-    private void addMetadata(byte[] bytes) {
-        content.addComponent(true, content.alloc().buffer(bytes.length).writeBytes(bytes));
-    }
+    /** Adds the raw bytes of {@code extent}, and returns the CRC32C of each block. This is the only pass over them. */
+private int[] addBlocks(ChunkExtent extent, List<ByteBuf> slices) {
+int[] blockCrc32cs = BlockChecksums.computeBlockCrc32cs(slices, extent.getBlockCount());
+for (int index = 0; index < blockCrc32cs.length; index++) {
+objectChecksum.addPart(blockCrc32cs[index], extent.getBlockPosition(index + 1) - extent.getBlockPosition(index));
+}
+for (ByteBuf slice : slices) {
+components.add(slice.slice().retain());
+}
+sizeBytes += extent.length();
+return blockCrc32cs;
+}
+
+/** Copies {@code bytes} to the allocator's memory, since a socket cannot send from the heap. */
+private void addMetadata(byte[] bytes) {
+components.add(allocator.buffer(bytes.length).writeBytes(bytes));
+objectChecksum.addPart(Checksums.computeCrc32c(bytes, 0, bytes.length), bytes.length);
+sizeBytes += bytes.length;
+}
+
+private CreateResult createObject() {
+var content = new ChecksummedBuffer(allocator, components, objectChecksum.getCrc32c());
+components.clear();
+try {
+return store.objects().create(key.format(), content);
+} finally {
+content.release();
+}
+}
 }

@@ -1,0 +1,25 @@
+package io.epochstore.objectstore;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.CompositeByteBuf;
+import java.util.List;
+
+/**
+ * An object's content together with its CRC32C, which saves {@link ObjectStore#create} a pass over the bytes. Its
+ * bytes and indexes must not be changed.
+ */
+public final class ChecksummedBuffer extends CompositeByteBuf {
+    private final int crc32c;
+
+    /** Takes ownership of {@code components}, whose concatenation has the checksum {@code crc32c}. */
+    public ChecksummedBuffer(ByteBufAllocator allocator, List<ByteBuf> components, int crc32c) {
+        // A composite copies all its components into one when their number exceeds its limit.
+        super(allocator, /* direct= */ true, /* maxNumComponents= */ Integer.MAX_VALUE, components.toArray(ByteBuf[]::new));
+        this.crc32c = crc32c;
+    }
+
+    public int getCrc32c() {
+        return crc32c;
+    }
+}
