@@ -15,7 +15,11 @@ public final class ChecksummedBuffer extends CompositeByteBuf {
     /** Takes ownership of {@code components}, whose concatenation has the checksum {@code crc32c}. */
     public ChecksummedBuffer(ByteBufAllocator allocator, List<ByteBuf> components, int crc32c) {
         // A composite copies all its components into one when their number exceeds its limit.
-        super(allocator, /* direct= */ true, /* maxNumComponents= */ Integer.MAX_VALUE, components.toArray(ByteBuf[]::new));
+        super(
+                allocator,
+                /* direct= */ true,
+                /* maxNumComponents= */ Integer.MAX_VALUE,
+                components.toArray(ByteBuf[]::new));
         this.crc32c = crc32c;
     }
 

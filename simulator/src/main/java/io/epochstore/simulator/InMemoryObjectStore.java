@@ -1,10 +1,10 @@
 package io.epochstore.simulator;
 
-import com.google.common.hash.Hashing;
-import io.epochstore.objectstore.ChecksummedBuffer;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.hash.Hashing;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ChecksummedBuffer;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ListPage;
@@ -47,10 +47,13 @@ public final class InMemoryObjectStore implements ObjectStore {
     public CreateResult create(String key, ByteBuf content) {
         checkArgument(content.isReadable(), "content of %s is empty", key);
         byte[] bytes = ByteBufUtil.getBytes(content);
-checkArgument(!(content instanceof ChecksummedBuffer checksummed) || checksummed.getCrc32c() == Hashing.crc32c().hashBytes(bytes).asInt(), "content of %s does not have its stated CRC32C", key);
-return objects.putIfAbsent(key, bytes) == null
-                ? CreateResult.CREATED
-                : CreateResult.ALREADY_EXISTS;
+        checkArgument(
+                !(content instanceof ChecksummedBuffer checksummed)
+                        || checksummed.getCrc32c()
+                                == Hashing.crc32c().hashBytes(bytes).asInt(),
+                "content of %s does not have its stated CRC32C",
+                key);
+        return objects.putIfAbsent(key, bytes) == null ? CreateResult.CREATED : CreateResult.ALREADY_EXISTS;
     }
 
     @Override

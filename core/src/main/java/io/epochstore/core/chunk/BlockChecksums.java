@@ -1,16 +1,16 @@
 package io.epochstore.core.chunk;
 
-import java.util.zip.CRC32C;
-import java.nio.ByteBuffer;
-import java.util.List;
 import static io.epochstore.core.chunk.ChunkExtent.BLOCK_BYTES;
 
 import io.epochstore.core.layout.BinaryWriter;
 import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.IntUnaryOperator;
+import java.util.zip.CRC32C;
 
 /**
  * Encodes and verifies the checksum table of one extent. Immutable.
@@ -35,26 +35,26 @@ final class BlockChecksums {
     }
 
     /** Returns the CRC32C of each of the {@code blockCount} blocks in the concatenation of {@code slices}. */
-static int[] computeBlockCrc32cs(List<ByteBuf> slices, int blockCount) {
-int[] blockCrc32cs = new int[blockCount];
-var checksum = new CRC32C();
-int position = 0;
-for (ByteBuf slice : slices) {
-for (ByteBuffer bytes : slice.nioBuffers()) {
-int endIndex = bytes.limit();
-while (bytes.position() < endIndex) {
-if (position % BLOCK_BYTES == 0) {
-checksum.reset();
-}
-int length = Math.min(endIndex - bytes.position(), BLOCK_BYTES - position % BLOCK_BYTES);
-checksum.update(bytes.limit(bytes.position() + length));
-blockCrc32cs[position / BLOCK_BYTES] = (int) checksum.getValue();
-position += length;
-}
-}
-}
-return blockCrc32cs;
-}
+    static int[] computeBlockCrc32cs(List<ByteBuf> slices, int blockCount) {
+        int[] blockCrc32cs = new int[blockCount];
+        var checksum = new CRC32C();
+        int position = 0;
+        for (ByteBuf slice : slices) {
+            for (ByteBuffer bytes : slice.nioBuffers()) {
+                int endIndex = bytes.limit();
+                while (bytes.position() < endIndex) {
+                    if (position % BLOCK_BYTES == 0) {
+                        checksum.reset();
+                    }
+                    int length = Math.min(endIndex - bytes.position(), BLOCK_BYTES - position % BLOCK_BYTES);
+                    checksum.update(bytes.limit(bytes.position() + length));
+                    blockCrc32cs[position / BLOCK_BYTES] = (int) checksum.getValue();
+                    position += length;
+                }
+            }
+        }
+        return blockCrc32cs;
+    }
 
     /** Returns the stored table, given the plain CRC32C of each block by index. */
     byte[] encodeTable(IntUnaryOperator blockCrc32c) {
@@ -69,7 +69,7 @@ return blockCrc32cs;
     void verifyBlocks(int firstBlockIndex, ByteBuf blocks, ByteBuf entries) {
         int blockCount = Math.ceilDiv(blocks.readableBytes(), BLOCK_BYTES);
         int[] blockCrc32cs = computeBlockCrc32cs(List.of(blocks), blockCount);
-for (int index = 0; index < blockCount; index++) {
+        for (int index = 0; index < blockCount; index++) {
             int blockIndex = firstBlockIndex + index;
             int stored = entries.getInt(entries.readerIndex() + index * Integer.BYTES);
             int computed = applyMask(blockCrc32cs[index], blockIndex);

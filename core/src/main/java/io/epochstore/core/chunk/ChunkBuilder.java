@@ -1,18 +1,17 @@
 package io.epochstore.core.chunk;
 
-import io.epochstore.core.layout.Checksums;
-import io.epochstore.objectstore.ChecksummedBuffer;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.FencedException;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ChecksummedBuffer;
 import io.epochstore.objectstore.CreateResult;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.CompositeByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,12 +22,12 @@ public final class ChunkBuilder implements AutoCloseable {
     private final ContainerStore store;
     private final ChunkKey key;
     private final ByteBufAllocator allocator;
- private final List<ByteBuf> components = new ArrayList<>();
+    private final List<ByteBuf> components = new ArrayList<>();
     private final List<ChunkExtent> extents = new ArrayList<>();
     private final CRC32C contentChecksum = new CRC32C();
     private final CombinedChecksum objectChecksum = new CombinedChecksum();
- private int sizeBytes;
- private boolean finished;
+    private int sizeBytes;
+    private boolean finished;
 
     public ChunkBuilder(ContainerStore store, ChunkKey key, ByteBufAllocator allocator) {
         this.store = store;
@@ -44,14 +43,15 @@ public final class ChunkBuilder implements AutoCloseable {
     public ChunkExtent addExtent(long segmentId, long startOffset, List<ByteBuf> slices) {
         checkState(!finished, "chunk %s already has its footer", key);
         int length = 0;
-for (ByteBuf slice : slices) {
-length = Math.addExact(length, slice.readableBytes());
-}
-var extent = new ChunkExtent(segmentId, startOffset, length, key, sizeBytes);
-int[] blockCrc32cs = addBlocks(extent, slices);
-byte[] table = new BlockChecksums(store.clusterId(), extent).encodeTable(blockIndex -> blockCrc32cs[blockIndex]);
-contentChecksum.update(table);
-addMetadata(table);
+        for (ByteBuf slice : slices) {
+            length = Math.addExact(length, slice.readableBytes());
+        }
+        var extent = new ChunkExtent(segmentId, startOffset, length, key, sizeBytes);
+        int[] blockCrc32cs = addBlocks(extent, slices);
+        byte[] table =
+                new BlockChecksums(store.clusterId(), extent).encodeTable(blockIndex -> blockCrc32cs[blockIndex]);
+        contentChecksum.update(table);
+        addMetadata(table);
         extents.add(extent);
         return extent;
     }
@@ -82,36 +82,37 @@ addMetadata(table);
     @Override
     public void close() {
         components.forEach(ByteBuf::release);
-components.clear();
+        components.clear();
     }
 
     /** Adds the raw bytes of {@code extent}, and returns the CRC32C of each block. This is the only pass over them. */
-private int[] addBlocks(ChunkExtent extent, List<ByteBuf> slices) {
-int[] blockCrc32cs = BlockChecksums.computeBlockCrc32cs(slices, extent.getBlockCount());
-for (int index = 0; index < blockCrc32cs.length; index++) {
-objectChecksum.addPart(blockCrc32cs[index], extent.getBlockPosition(index + 1) - extent.getBlockPosition(index));
-}
-for (ByteBuf slice : slices) {
-components.add(slice.slice().retain());
-}
-sizeBytes += extent.length();
-return blockCrc32cs;
-}
+    private int[] addBlocks(ChunkExtent extent, List<ByteBuf> slices) {
+        int[] blockCrc32cs = BlockChecksums.computeBlockCrc32cs(slices, extent.getBlockCount());
+        for (int index = 0; index < blockCrc32cs.length; index++) {
+            objectChecksum.addPart(
+                    blockCrc32cs[index], extent.getBlockPosition(index + 1) - extent.getBlockPosition(index));
+        }
+        for (ByteBuf slice : slices) {
+            components.add(slice.slice().retain());
+        }
+        sizeBytes += extent.length();
+        return blockCrc32cs;
+    }
 
-/** Copies {@code bytes} to the allocator's memory, since a socket cannot send from the heap. */
-private void addMetadata(byte[] bytes) {
-components.add(allocator.buffer(bytes.length).writeBytes(bytes));
-objectChecksum.addPart(Checksums.computeCrc32c(bytes, 0, bytes.length), bytes.length);
-sizeBytes += bytes.length;
-}
+    /** Copies {@code bytes} to the allocator's memory, since a socket cannot send from the heap. */
+    private void addMetadata(byte[] bytes) {
+        components.add(allocator.buffer(bytes.length).writeBytes(bytes));
+        objectChecksum.addPart(Checksums.computeCrc32c(bytes, 0, bytes.length), bytes.length);
+        sizeBytes += bytes.length;
+    }
 
-private CreateResult createObject() {
-var content = new ChecksummedBuffer(allocator, components, objectChecksum.getCrc32c());
-components.clear();
-try {
-return store.objects().create(key.format(), content);
-} finally {
-content.release();
-}
-}
+    private CreateResult createObject() {
+        var content = new ChecksummedBuffer(allocator, components, objectChecksum.getCrc32c());
+        components.clear();
+        try {
+            return store.objects().create(key.format(), content);
+        } finally {
+            content.release();
+        }
+    }
 }

@@ -7,7 +7,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.EOFException;
 import java.net.ProtocolException;
@@ -41,14 +40,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     /** Starts an exchange. The caller keeps its reference to {@code body} until the result completes. */
-    CompletableFuture<FullHttpResponse> send(HttpRequest request, ByteBuf body) {
+    CompletableFuture<FullHttpResponse> send(byte[] head, ByteBuf body) {
         var response = new CompletableFuture<FullHttpResponse>();
         recordProgress();
         channel.eventLoop().execute(() -> {
             var writer = new RequestWriter(channel, body, this::recordProgress);
             exchange = new Exchange(writer, new ResponseAssembler(channel.alloc()), response);
             if (channel.isActive()) {
-                writer.start(request);
+                writer.start(head);
             } else {
                 fail(new EOFException("the connection closed before the request"));
             }

@@ -10,9 +10,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -93,10 +92,11 @@ public final class HttpTransport implements AutoCloseable {
      *
      * @param body borrowed; its indexes are not changed
      */
-    public FullHttpResponse send(HttpRequest request, ByteBuf body) throws IOException {
+    public FullHttpResponse send(RequestHead request, ByteBuf body) throws IOException {
         try {
             HttpConnection connection = acquireConnection();
-            FullHttpResponse response = connection.send(request, body).join();
+            FullHttpResponse response =
+                    connection.send(request.encode(body.readableBytes()), body).join();
             if (body.isReadable() && response.status().code() >= 300) {
                 // A server that refuses an upload may close the connection without announcing it.
                 connection.close();
@@ -174,10 +174,7 @@ public final class HttpTransport implements AutoCloseable {
                 channel.config().setRecvByteBufAllocator(new InPlaceReceiveAllocator(channel.pipeline()));
             }
             channel.pipeline()
-                    .addLast(new HttpClientCodec(
-                            new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE),
-                            HttpClientCodec.DEFAULT_PARSE_HTTP_AFTER_CONNECT_REQUEST,
-                            HttpClientCodec.DEFAULT_FAIL_ON_MISSING_RESPONSE));
+                    .addLast(new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE)));
         }
     }
 }

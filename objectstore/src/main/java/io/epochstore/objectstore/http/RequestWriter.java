@@ -3,8 +3,6 @@ package io.epochstore.objectstore.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.LastHttpContent;
 import java.nio.ByteBuffer;
 
 /**
@@ -29,9 +27,9 @@ final class RequestWriter {
     }
 
     /** Starts writing. Holds a reference to the body for as long as the channel may read it. */
-    void start(HttpRequest request) {
+    void start(byte[] head) {
         body.retain();
-        var _ = channel.write(request);
+        writeBuffer(channel.alloc().directBuffer(head.length).writeBytes(head));
         writeNextWindow();
     }
 
@@ -40,23 +38,26 @@ final class RequestWriter {
         return complete;
     }
 
+    private void writeBuffer(ByteBuf buffer) {
+        var _ = channel.write(buffer);
+    }
+
     private void writeNextWindow() {
         int length = Math.min(WINDOW_BYTES, body.writerIndex() - nextIndex);
         // Netty copies a composite buffer that has a heap component or over 1,024 components, so each goes by itself.
         for (ByteBuffer component : body.nioBuffers(nextIndex, length)) {
-            var _ = channel.write(Unpooled.wrappedBuffer(component));
+            writeBuffer(Unpooled.wrappedBuffer(component));
         }
         nextIndex += length;
         boolean isLastWindow = nextIndex == body.writerIndex();
-        var _ = channel.writeAndFlush(isLastWindow ? LastHttpContent.EMPTY_LAST_CONTENT : Unpooled.EMPTY_BUFFER)
-                .addListener(write -> {
-                    progressListener.run();
-                    if (write.isSuccess() && !isLastWindow) {
-                        channel.eventLoop().execute(this::writeNextWindow);
-                    } else {
-                        complete = write.isSuccess();
-                        body.release();
-                    }
-                });
+        var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(write -> {
+            progressListener.run();
+            if (write.isSuccess() && !isLastWindow) {
+                channel.eventLoop().execute(this::writeNextWindow);
+            } else {
+                complete = write.isSuccess();
+                body.release();
+            }
+        });
     }
 }

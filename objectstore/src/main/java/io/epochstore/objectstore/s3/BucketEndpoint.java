@@ -9,6 +9,7 @@ import software.amazon.awssdk.endpoints.Endpoint;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
  * Where a bucket's requests go, and the scope in which they are signed.
@@ -33,6 +34,12 @@ record BucketEndpoint(URI url, String signingName, String signingRegion) {
             throw new IllegalArgumentException("bucket " + uri.bucket() + " does not accept Signature Version 4");
         }
         return new BucketEndpoint(endpoint.url(), scheme.signingName(), scheme.signingRegion());
+    }
+
+    String formatHostHeader() {
+        return SdkHttpUtils.isUsingStandardPort(url.getScheme(), url.getPort())
+                ? url.getHost()
+                : url.getHost() + ":" + url.getPort();
     }
 
     private static Region findRegion(StoreUri uri) {

@@ -1,49 +1,110 @@
 package io.epochstore.objectstore.s3;
 
-import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpVersion;
-import java.time.Clock;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import io.epochstore.objectstore.http.RequestHead;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
-/** Signs requests with the AWS SDK's Signature Version 4 signer. Thread-safe. */
+/**
+ * Signs requests with Signature Version 4. Thread-safe.
+ *
+ * <p>The AWS SDK's signer gives the same signatures, which a test checks, at several times the CPU cost. A signature
+ * covers the body's checksum header and not the body, which saves a SHA-256 pass.
+ */
 final class RequestSigner {
-    private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
-    private final BucketEndpoint endpoint;
-    private final AwsCredentialsProvider credentials;
+    private static final String ALGORITHM = "AWS4-HMAC-SHA256";
+    private static final String UNSIGNED_PAYLOAD = "UNSIGNED-PAYLOAD";
+    private static final DateTimeFormatter TIMESTAMP_FORMAT =
+            DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
-    RequestSigner(BucketEndpoint endpoint, AwsCredentialsProvider credentials) {
+    private final BucketEndpoint endpoint;
+    private final String hostHeader;
+    private final AwsCredentialsProvider credentialsProvider;
+    private volatile @Nullable SigningContext cachedContext;
+
+    /** What all signatures of one second have in common. */
+    private record SigningContext(
+            AwsCredentials credentials, long epochSecond, String timestamp, String scope, HashFunction hmac) {}
+
+    RequestSigner(BucketEndpoint endpoint, AwsCredentialsProvider credentialsProvider) {
         this.endpoint = endpoint;
-        this.credentials = credentials;
+        this.hostHeader = endpoint.formatHostHeader();
+        this.credentialsProvider = credentialsProvider;
     }
 
-    /**
-     * Returns {@code request} signed at {@code timeMillis}. May block while the provider refreshes the credentials. The
-     * signature covers the body's checksum header and not the body, which saves a SHA-256 pass.
-     */
-    HttpRequest sign(SdkHttpRequest request, long timeMillis) {
-        SdkHttpRequest signed = signer.sign(signing -> signing.identity(credentials.resolveCredentials())
-                        .request(request)
-                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, endpoint.signingName())
-                        .putProperty(AwsV4HttpSigner.REGION_NAME, endpoint.signingRegion())
-                        .putProperty(
-                                AwsV4HttpSigner.SIGNING_CLOCK,
-                                Clock.fixed(Instant.ofEpochMilli(timeMillis), ZoneOffset.UTC))
-                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
-                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
-                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
-                .request();
-        String path = signed.encodedPath().isEmpty() ? "/" : signed.encodedPath();
-        var result = new DefaultHttpRequest(
-                HttpVersion.HTTP_1_1,
-                HttpMethod.valueOf(signed.method().name()),
-                signed.encodedQueryParameters().map(query -> path + "?" + query).orElse(path));
-        signed.forEachHeader((name, values) -> result.headers().add(name, values));
-        return result;
+    /** Completes {@code request} and signs it at {@code timeMillis}. May block while the credentials are refreshed. */
+    RequestHead sign(S3Request request, long timeMillis) {
+        SigningContext context = resolveContext(TimeUnit.MILLISECONDS.toSeconds(timeMillis));
+        request.putHeader("host", hostHeader)
+                .putHeader("x-amz-content-sha256", UNSIGNED_PAYLOAD)
+                .putHeader("x-amz-date", context.timestamp());
+        if (context.credentials() instanceof AwsSessionCredentials session) {
+            request.putHeader("x-amz-security-token", session.sessionToken().strip());
+        }
+        String path = request.getEncodedPath();
+        String query = request.formatQuery();
+        var head = new RequestHead(request.getMethod(), query.isEmpty() ? path : path + "?" + query);
+        var canonicalHeaders = new StringBuilder(256);
+        for (Map.Entry<String, String> header : request.getHeaders().entrySet()) {
+            head.addHeader(header.getKey(), header.getValue());
+            canonicalHeaders
+                    .append(header.getKey())
+                    .append(':')
+                    .append(header.getValue())
+                    .append('\n');
+        }
+        String headerNames = String.join(";", request.getHeaders().keySet());
+        byte[] canonicalRequest = joinLines(
+                request.getMethod().name(), path, query, canonicalHeaders.toString(), headerNames, UNSIGNED_PAYLOAD);
+        byte[] stringToSign = joinLines(
+                ALGORITHM,
+                context.timestamp(),
+                context.scope(),
+                Hashing.sha256().hashBytes(canonicalRequest).toString());
+        return head.addHeader(
+                "authorization",
+                ALGORITHM + " Credential=" + context.credentials().accessKeyId().strip() + "/" + context.scope()
+                        + ", SignedHeaders=" + headerNames + ", Signature="
+                        + context.hmac().hashBytes(stringToSign));
+    }
+
+    private SigningContext resolveContext(long epochSecond) {
+        AwsCredentials credentials = credentialsProvider.resolveCredentials();
+        SigningContext context = cachedContext;
+        if (context == null
+                || context.epochSecond() != epochSecond
+                || !context.credentials().equals(credentials)) {
+            context = createContext(credentials, epochSecond);
+            cachedContext = context;
+        }
+        return context;
+    }
+
+    private SigningContext createContext(AwsCredentials credentials, long epochSecond) {
+        String timestamp = TIMESTAMP_FORMAT.format(Instant.ofEpochSecond(epochSecond));
+        String date = timestamp.substring(0, timestamp.indexOf('T'));
+        List<String> scope = List.of(date, endpoint.signingRegion(), endpoint.signingName(), "aws4_request");
+        HashFunction hmac =
+                Hashing.hmacSha256(("AWS4" + credentials.secretAccessKey().strip()).getBytes(UTF_8));
+        for (String component : scope) {
+            hmac = Hashing.hmacSha256(hmac.hashBytes(component.getBytes(UTF_8)).asBytes());
+        }
+        return new SigningContext(credentials, epochSecond, timestamp, String.join("/", scope), hmac);
+    }
+
+    private static byte[] joinLines(String... lines) {
+        return String.join("\n", lines).getBytes(UTF_8);
     }
 }

@@ -11,12 +11,13 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.http.HttpTransport;
+import io.epochstore.objectstore.http.RequestHead;
 import io.epochstore.runtime.Clock;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
@@ -24,8 +25,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.utils.Md5Utils;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
@@ -37,6 +36,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private final HttpTransport transport;
     private final Clock clock;
     private final StoreClock storeClock;
+    private final DateHeaderParser dateParser = new DateHeaderParser();
     private final String userAgent;
 
     S3ObjectStore(
@@ -58,8 +58,8 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     @Override
     public CreateResult create(String key, ByteBuf content) {
         checkArgument(content.isReadable(), "content of %s is empty", key);
-        SdkHttpRequest.Builder request = newObjectRequest(SdkHttpMethod.PUT, key)
-                .putHeader("If-None-Match", "*")
+        S3Request request = newObjectRequest(HttpMethod.PUT, key)
+                .putHeader("if-none-match", "*")
                 .putHeader("x-amz-checksum-crc32c", S3Protocol.computeChecksum(content));
         return call("PUT", key, request, content, response -> switch (response.status()
                 .code()) {
@@ -71,10 +71,10 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        SdkHttpRequest.Builder request = newObjectRequest(SdkHttpMethod.GET, key);
+        S3Request request = newObjectRequest(HttpMethod.GET, key);
         String rangeHeader = S3Protocol.formatRange(range);
         if (rangeHeader != null) {
-            request.putHeader("Range", rangeHeader);
+            request.putHeader("range", rangeHeader);
         }
         return call("GET", key, request, Unpooled.EMPTY_BUFFER, response -> {
             if (S3Responses.isNoSuchKey(response)) {
@@ -97,10 +97,10 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         byte[] body = S3Xml.formatDeleteRequest(
                 keys.stream().map(uri.prefix()::concat).toList());
         // DeleteObjects requires a checksum, and Content-MD5 is the one that every compatible server accepts.
-        SdkHttpRequest.Builder request = newBucketRequest(SdkHttpMethod.POST)
-                .putRawQueryParameter("delete", "")
-                .putHeader("Content-Type", "application/xml")
-                .putHeader("Content-MD5", Md5Utils.md5AsBase64(body));
+        S3Request request = newBucketRequest(HttpMethod.POST)
+                .putParameter("delete", "")
+                .putHeader("content-type", "application/xml")
+                .putHeader("content-md5", Md5Utils.md5AsBase64(body));
         return call(
                 "DELETE",
                 keys.getFirst(),
@@ -111,13 +111,13 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public ListPage list(String prefix, @Nullable String cursor) {
-        SdkHttpRequest.Builder request = newBucketRequest(SdkHttpMethod.GET)
-                .putRawQueryParameter("list-type", "2")
+        S3Request request = newBucketRequest(HttpMethod.GET)
+                .putParameter("list-type", "2")
                 // A foreign key may hold characters that XML cannot.
-                .putRawQueryParameter("encoding-type", "url")
-                .putRawQueryParameter("prefix", uri.prefix() + prefix);
+                .putParameter("encoding-type", "url")
+                .putParameter("prefix", uri.prefix() + prefix);
         if (cursor != null) {
-            request.putRawQueryParameter("continuation-token", cursor);
+            request.putParameter("continuation-token", cursor);
         }
         return call(
                 "LIST",
@@ -148,19 +148,17 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         return Optional.of(new ObjectContent(Unpooled.EMPTY_BUFFER, 0));
     }
 
-    private SdkHttpRequest.Builder newBucketRequest(SdkHttpMethod method) {
-        return SdkHttpRequest.builder().method(method).uri(bucketUrl);
+    private S3Request newBucketRequest(HttpMethod method) {
+        return new S3Request(method, bucketUrl.getRawPath());
     }
 
-    private SdkHttpRequest.Builder newObjectRequest(SdkHttpMethod method, String key) {
-        return newBucketRequest(method)
-                .encodedPath(bucketUrl.getRawPath() + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(uri.prefix() + key));
+    private S3Request newObjectRequest(HttpMethod method, String key) {
+        return new S3Request(method, bucketUrl.getRawPath() + "/" + S3Protocol.encodeKey(uri.prefix() + key));
     }
 
-    private <T> T call(
-            String operation, String key, SdkHttpRequest.Builder request, ByteBuf body, ResponseDecoder<T> decoder) {
+    private <T> T call(String operation, String key, S3Request request, ByteBuf body, ResponseDecoder<T> decoder) {
         try {
-            FullHttpResponse response = send(request.build(), body);
+            FullHttpResponse response = send(request, body);
             try {
                 return decoder.decode(response);
             } finally {
@@ -173,17 +171,14 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         }
     }
 
-    private FullHttpResponse send(SdkHttpRequest unsignedRequest, ByteBuf body) throws IOException {
+    private FullHttpResponse send(S3Request unsignedRequest, ByteBuf body) throws IOException {
         // Signing by the store's clock lets a node with a wrong clock work from its second request on.
-        HttpRequest request =
+        RequestHead request =
                 signer.sign(unsignedRequest, storeClock.estimateTimeMillis().orElseGet(clock::currentTimeMillis));
-        request.headers().set(HttpHeaderNames.USER_AGENT, userAgent);
-        if (body.isReadable()) {
-            request.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
-        }
+        request.addHeader("user-agent", userAgent);
         long startNanos = clock.nanoTime();
         FullHttpResponse response = transport.send(request, body);
-        Long dateMillis = response.headers().getTimeMillis(HttpHeaderNames.DATE);
+        Long dateMillis = dateParser.parseMillis(response.headers().get(HttpHeaderNames.DATE));
         if (dateMillis != null) {
             storeClock.recordResponse(startNanos, dateMillis);
         }

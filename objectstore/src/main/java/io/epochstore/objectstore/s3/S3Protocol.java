@@ -1,7 +1,10 @@
 package io.epochstore.objectstore.s3;
 
+import com.google.common.escape.Escaper;
+import com.google.common.net.PercentEscaper;
 import com.google.common.primitives.Ints;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ChecksummedBuffer;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
@@ -25,7 +28,14 @@ final class S3Protocol {
             "TokenRefreshRequired",
             "XAmzContentChecksumMismatch");
 
+    private static final Escaper KEY_ESCAPER = new PercentEscaper("-._~/", /* plusForSpace= */ false);
+
     private S3Protocol() {}
+
+    /** Percent-encodes {@code key} as a path. */
+    static String encodeKey(String key) {
+        return KEY_ESCAPER.escape(key);
+    }
 
     static Kind classifyError(int statusCode, String errorCode) {
         if (statusCode == 429 || statusCode == 503 || THROTTLING_CODES.contains(errorCode)) {
@@ -48,10 +58,16 @@ final class S3Protocol {
 
     /** Returns the x-amz-checksum-crc32c header for the readable bytes of {@code content}. */
     static String computeChecksum(ByteBuf content) {
+        int crc32c =
+                content instanceof ChecksummedBuffer checksummed ? checksummed.getCrc32c() : computeCrc32c(content);
+        return Base64.getEncoder().encodeToString(Ints.toByteArray(crc32c));
+    }
+
+    private static int computeCrc32c(ByteBuf content) {
         var checksum = new CRC32C();
         for (ByteBuffer component : content.nioBuffers()) {
             checksum.update(component);
         }
-        return Base64.getEncoder().encodeToString(Ints.toByteArray((int) checksum.getValue()));
+        return (int) checksum.getValue();
     }
 }

@@ -11,11 +11,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -112,8 +109,7 @@ class HttpTransportTest {
     private void assertEcho(String path, int length) throws IOException {
         byte[] bytes = new byte[length];
         new Random(length).nextBytes(bytes);
-        var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, path);
-        HttpUtil.setContentLength(request, length);
+        var request = new RequestHead(HttpMethod.PUT, path);
         ByteBuf body = allocator.buffer(length).writeBytes(bytes);
         try {
             FullHttpResponse response = transport.send(request, body);

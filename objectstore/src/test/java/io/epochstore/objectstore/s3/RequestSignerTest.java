@@ -1,16 +1,32 @@
 package io.epochstore.objectstore.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.epochstore.objectstore.http.RequestHead;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.Iterator;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /** Checks the addressing and signing of requests for Amazon S3. No request is sent. */
 class RequestSignerTest {
@@ -27,7 +43,7 @@ class RequestSignerTest {
     })
     void signsForHostAndScopeOfBucket(String uri, String expectedHost, String expectedScope) {
         BucketEndpoint endpoint = BucketEndpoint.resolve(StoreUri.parse(uri));
-        HttpHeaders headers = signRequest(new RequestSigner(endpoint, credentials::next), endpoint);
+        HttpHeaders headers = signRequest(new RequestSigner(endpoint, credentials::next));
         assertThat(headers.get("Host")).isEqualTo(expectedHost);
         assertThat(headers.get("Authorization"))
                 .contains("Credential=first/19700101/" + expectedScope + "/aws4_request");
@@ -38,17 +54,73 @@ class RequestSignerTest {
     void usesRefreshedCredentials() {
         BucketEndpoint endpoint = BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1"));
         var signer = new RequestSigner(endpoint, credentials::next);
-        assertThat(signRequest(signer, endpoint).get("X-Amz-Security-Token")).isEqualTo("first-token");
-        assertThat(signRequest(signer, endpoint).get("X-Amz-Security-Token")).isEqualTo("second-token");
+        assertThat(signRequest(signer).get("X-Amz-Security-Token")).isEqualTo("first-token");
+        assertThat(signRequest(signer).get("X-Amz-Security-Token")).isEqualTo("second-token");
     }
 
-    private static HttpHeaders signRequest(RequestSigner signer, BucketEndpoint endpoint) {
-        return signer.sign(
-                        SdkHttpRequest.builder()
-                                .method(SdkHttpMethod.GET)
-                                .uri(endpoint.url())
-                                .build(),
-                        0)
-                .headers();
+    @ParameterizedTest
+    @ValueSource(strings = {"c0/E1/log/O2", "a b+c%20&d=e?f#g", "//./../~*'()", "é€😀"})
+    void matchesSignaturesOfSdk(String text) {
+        BucketEndpoint endpoint = BucketEndpoint.resolve(StoreUri.parse("s3://fleet?endpoint=https://localhost:443"));
+        for (AwsCredentials identity : List.of(AwsBasicCredentials.create("id", "secret"), credentials.next())) {
+            var signer = new RequestSigner(endpoint, () -> identity);
+            // The same second, the next second, the next day, and a step back.
+            for (long timeMillis : new long[] {0, 999, 1000, 86_400_000, 5000}) {
+                S3Request request = new S3Request(HttpMethod.PUT, "/fleet/" + S3Protocol.encodeKey(text))
+                        .putParameter("prefix", text)
+                        .putParameter("delete", "")
+                        .putHeader("x-amz-checksum-crc32c", "AAAAAA==")
+                        .putHeader("if-none-match", "*");
+                SdkHttpRequest sdkRequest = SdkHttpRequest.builder()
+                        .method(SdkHttpMethod.PUT)
+                        .uri(endpoint.url())
+                        .encodedPath("/fleet/" + SdkHttpUtils.urlEncodeIgnoreSlashes(text))
+                        .putRawQueryParameter("prefix", text)
+                        .putRawQueryParameter("delete", "")
+                        .putHeader("x-amz-checksum-crc32c", "AAAAAA==")
+                        .putHeader("If-None-Match", "*")
+                        .build();
+                assertThat(parseHeaders(signer.sign(request, timeMillis)).get("Authorization"))
+                        .isEqualTo(computeSdkAuthorization(sdkRequest, identity, timeMillis));
+            }
+        }
+    }
+
+    @Test
+    void refusesLineBreakInHeaderValue() {
+        BucketEndpoint endpoint = BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1"));
+        var signer = new RequestSigner(endpoint, () -> AwsSessionCredentials.create("id", "secret", "one\r\ntwo"));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> signRequest(signer))
+                .withMessage("the value of header x-amz-security-token contains a line break");
+    }
+
+    private static String computeSdkAuthorization(SdkHttpRequest request, AwsCredentials identity, long timeMillis) {
+        return AwsV4HttpSigner.create()
+                .sign(signing -> signing.identity(identity)
+                        .request(request)
+                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                        .putProperty(AwsV4HttpSigner.REGION_NAME, "us-east-1")
+                        .putProperty(
+                                AwsV4HttpSigner.SIGNING_CLOCK,
+                                Clock.fixed(Instant.ofEpochMilli(timeMillis), ZoneOffset.UTC))
+                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
+                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
+                .request()
+                .firstMatchingHeader("Authorization")
+                .orElseThrow();
+    }
+
+    private static HttpHeaders signRequest(RequestSigner signer) {
+        return parseHeaders(signer.sign(new S3Request(HttpMethod.GET, ""), 0));
+    }
+
+    private static HttpHeaders parseHeaders(RequestHead head) {
+        var channel = new EmbeddedChannel(new HttpRequestDecoder());
+        channel.writeInbound(Unpooled.wrappedBuffer(head.encode(0)));
+        HttpRequest request = channel.readInbound();
+        channel.finishAndReleaseAll();
+        return request.headers();
     }
 }
