@@ -3,6 +3,7 @@ package io.epochstore.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.AdminClient;
 import io.epochstore.client.SegmentWriter;
@@ -194,6 +195,36 @@ class ProtocolTest {
         }
         assertThat(delivered.substring(payload.length).toByteArray()).isEqualTo(payload);
         tail.halfClose();
+    }
+
+    @Test
+    void subscriptionsBeyondSendBudgetReceiveEveryByteInOrder() throws Exception {
+        long segmentId = cluster.createSegment(3);
+        SubscribeRequest.Builder request = SubscribeRequest.newBuilder();
+        long[] nextOffsets = new long[50];
+        for (int index = 0; index < nextOffsets.length; index++) {
+            request.addStartsBuilder()
+                    .setSubscriptionId(index)
+                    .setSegmentId(segmentId)
+                    .setLimitOffset(Long.MAX_VALUE);
+        }
+        BlockingClientCall<SubscribeRequest, SubscribeResponse> call = segments.subscribe();
+        call.write(request.build());
+        int length = 5 << 20;
+        cluster.getClient()
+                .openWriter(segmentId)
+                .join()
+                .append(new byte[length])
+                .join();
+
+        while (Longs.min(nextOffsets) < length) {
+            for (SubscriptionEvent event : call.read().getEventsList()) {
+                assertThat(event.getOffset()).isEqualTo(nextOffsets[(int) event.getSubscriptionId()]);
+                nextOffsets[(int) event.getSubscriptionId()] += event.getLength();
+            }
+        }
+        assertThat(nextOffsets).containsOnly(length);
+        call.halfClose();
     }
 
     @Test

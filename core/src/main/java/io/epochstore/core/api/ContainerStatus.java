@@ -43,7 +43,7 @@ public record ContainerStatus(
         public static final Backlog NONE = new Backlog(0, 0, 0, 0, 0, 0, new GcStatus(0, 0, 0, 0, false, false));
     }
 
-    /** The cost of the latest takeover, from the call of {@link Container#open} to serving. */
+    /** The cost of the latest takeover, from {@link Container#open} to serving. The counts include a prefetch. */
     public record TakeoverCost(Duration duration, long requestCount, long listRequestCount) {
         public static final TakeoverCost NONE = new TakeoverCost(Duration.ZERO, 0, 0);
     }

@@ -15,6 +15,8 @@ import io.epochstore.objectstore.RetryingObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.TaskScope;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -67,21 +69,24 @@ final class EpochScope {
     }
 
     CompletableFuture<Void> prefetch(TakeoverHint hint) {
-        return forkTakeoverStep("prefetch", () -> takeover.recoverReadOnly(hint))
-                .thenCompose(found -> found.map(state -> warmUpTables(openTables(state.journal())))
-                        .orElseGet(() -> CompletableFuture.completedFuture(null)));
+        return forkTakeoverStep("prefetch", () -> {
+                    List<CompletableFuture<Void>> warmUps = new ArrayList<>();
+                    takeover.prefetch(hint, journal -> warmUps.add(warmUpTables(openTables(journal))));
+                    return warmUps.toArray(CompletableFuture<?>[]::new);
+                })
+                .thenCompose(CompletableFuture::allOf);
     }
 
     CompletableFuture<Claim> claim(TakeoverHint hint) {
         long startNanos = environment.clock().nanoTime();
-        long earlierRequestCount = requests.getRequestCount();
+
         return forkTakeoverStep("takeover", () -> {
             RecoveredState state = takeover.claim(nodeId, hint);
             return new Claim(
                     state,
                     new ContainerStatus.TakeoverCost(
                             Duration.ofNanos(environment.clock().nanoTime() - startNanos),
-                            requests.getRequestCount() - earlierRequestCount,
+                            requests.getRequestCount(),
                             requests.getListRequestCount()));
         });
     }

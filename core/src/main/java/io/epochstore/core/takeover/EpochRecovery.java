@@ -15,11 +15,12 @@ import io.epochstore.core.layout.Slot;
 import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogReader;
 import io.epochstore.runtime.Scheduler;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Reads, and on request seals, the journal and log of one epoch. One task uses it at a time; all methods block. */
@@ -32,7 +33,8 @@ final class EpochRecovery {
     private final JournalState firstSnapshot;
     private final SlotScanner<JournalRecord> journal;
     private final SlotScanner<LogHeader> log;
-    private final Map<LogKey, LogHeader> inheritedHeaders = new HashMap<>();
+    /** Concurrent, because the task that fills it outlives a log scan that fails. Never iterated. */
+    private final Map<LogKey, LogHeader> inheritedHeaders = new ConcurrentHashMap<>();
 
     EpochRecovery(ContainerStore store, Scheduler scheduler, EpochRecord epochRecord) {
         this.store = store;
@@ -56,6 +58,23 @@ final class EpochRecovery {
         // Any chunk that was collected during the log scan is below the log start of a version read after it.
         JournalState state = scanJournal(hint);
         return log.advanceStart(state.logStart()) ? Optional.empty() : Optional.of(buildState(state));
+    }
+
+    /**
+     * Reads the journal and then the log below {@code position}, in one round each, and returns whether every slot was
+     * there. {@code onJournal} receives the journal version before the log is read.
+     */
+    boolean tryReadBelow(TakeoverHint position, Consumer<JournalState> onJournal) {
+        if (!journal.scanBelow(position.journalOffset())) {
+            return false;
+        }
+        JournalState state = replayJournal();
+        onJournal.accept(state);
+        CompletableFuture<?> inherited = scheduler.forkAction("inherited-log-scan", () -> readInheritedLog(state));
+        log.advanceStart(state.logStart());
+        boolean complete = log.scanBelow(position.logOffset());
+        scheduler.await(inherited);
+        return complete && streamInheritedKeys(state).allMatch(inheritedHeaders::containsKey);
     }
 
     /** Reads what followed the prefetch in one round, and returns whether both seals are where {@code hint} says. */
@@ -120,16 +139,18 @@ final class EpochRecovery {
     }
 
     private void scanLog(JournalState state, TakeoverHint hint) {
+        CompletableFuture<?> inherited = scheduler.forkAction("inherited-log-scan", () -> readInheritedLog(state));
+        log.advanceStart(state.logStart());
+        log.scan(restrictHint(hint).logOffset());
+        scheduler.await(inherited);
+    }
+
+    private void readInheritedLog(JournalState state) {
         List<LogKey> keys = streamInheritedKeys(state)
                 .filter(key -> !inheritedHeaders.containsKey(key))
                 .toList();
-        CompletableFuture<List<Slot<LogHeader>>> inheritedSlots = scheduler.fork(
-                "inherited-log-scan",
-                () -> Parallel.map(
-                        scheduler, "slot-read", Probes.MAX_CONCURRENCY, keys, new LogReader(store)::readSlot));
-        log.advanceStart(state.logStart());
-        log.scan(restrictHint(hint).logOffset());
-        for (Slot<LogHeader> slot : scheduler.await(inheritedSlots)) {
+        for (Slot<LogHeader> slot :
+                Parallel.map(scheduler, "slot-read", Probes.MAX_CONCURRENCY, keys, new LogReader(store)::readSlot)) {
             // The owner may have collected a chunk since this version; buildState requires only those still live.
             if (slot instanceof Slot.Written<LogHeader> written) {
                 inheritedHeaders.put(written.content().key(), written.content());

@@ -38,7 +38,7 @@ final class EpochSearch {
      */
     Optional<EpochRecord> findLatest(long hintEpoch) {
         long knownEpoch = 0;
-        if (hintEpoch >= Format.FIRST_EPOCH && hintEpoch <= Integer.MAX_VALUE) {
+        if (isPlausible(hintEpoch)) {
             Candidate hinted = readCandidate(hintEpoch);
             if (hinted.epochRecord().isPresent()) {
                 if (hinted.latest()) {
@@ -74,6 +74,15 @@ final class EpochSearch {
                     nextRecord, evidence.get(firstPresent) + " was written after it");
         }
         return firstPresent < 0;
+    }
+
+    /** Returns the record of {@code hintEpoch}, if there is one, without checking that it is the latest. */
+    Optional<EpochRecord> readHinted(long hintEpoch) {
+        return isPlausible(hintEpoch) ? EpochRecord.read(store, hintEpoch) : Optional.empty();
+    }
+
+    private static boolean isPlausible(long hintEpoch) {
+        return hintEpoch >= Format.FIRST_EPOCH && hintEpoch <= Integer.MAX_VALUE;
     }
 
     private record Candidate(Optional<EpochRecord> epochRecord, boolean latest) {}

@@ -8,7 +8,8 @@ final class Probes {
     /** The limit on concurrent requests in one round: a full live log and the probes above it. */
     static final int MAX_CONCURRENCY = Format.MAX_LIVE_LOG_CHUNKS + 4 * Format.LOG_WINDOW;
 
-    private static final int MAX_PARTITIONS = 128;
+    /** Enough to cover a full journal, and one stride above it, at a stride of 32. */
+    private static final int MAX_PARTITIONS = 129;
 
     private Probes() {}
 

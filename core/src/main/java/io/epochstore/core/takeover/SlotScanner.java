@@ -64,11 +64,11 @@ final class SlotScanner<T> {
         int probeDistance = sequence.getProbeDistance();
         NavigableSet<Long> probed = new TreeSet<>();
         long origin = clampHint(hintOffset);
-        readSlots(
-                LongStream.concat(
-                        chooseReplayRange(origin, origin + 2L * probeDistance),
-                        sequence.chooseDistantProbes(origin, startOffset + sequence.getMaxLength())),
-                probed);
+        long limit = startOffset + sequence.getMaxLength();
+        LongStream distantProbes = hintOffset == 0
+                ? Probes.chooseBetween(origin, limit + SEARCH_RESOLUTION, SEARCH_RESOLUTION)
+                : sequence.chooseDistantProbes(origin, limit);
+        readSlots(LongStream.concat(chooseReplayRange(origin, origin + 2L * probeDistance), distantProbes), probed);
 
         Long upperBound = probed.ceiling(getTailOffset());
         while (upperBound == null || upperBound - getTailOffset() > SEARCH_RESOLUTION) {
@@ -92,6 +92,13 @@ final class SlotScanner<T> {
         long origin = clampHint(hintOffset);
         readSlots(chooseReplayRange(origin, origin));
         return isSealed(findFirstUnwritten());
+    }
+
+    /** Reads the slots below {@code hintOffset} in one round, without probes, and returns whether all are written. */
+    boolean scanBelow(long hintOffset) {
+        long origin = clampHint(hintOffset);
+        readSlots(chooseReplayRange(origin, origin - 1));
+        return findFirstUnwritten() >= origin;
     }
 
     /** Reads again the slots that seemed free although a later header proves them committed: the reads may have raced. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,10 +93,27 @@ public final class Takeover {
     }
 
     /**
+     * Caches what a following {@link #claim} will read, while the owner still serves. Writes nothing.
+     *
+     * <p>If {@code position} is one that the owner has committed, this takes three rounds and probes nothing, since the
+     * claim verifies the end. If a slot is missing, it recovers read-only, so that a loss is reported before the handoff.
+     *
+     * @param onJournal receives a recent journal version as soon as one is known, and must not block
+     */
+    public void prefetch(TakeoverHint position, Consumer<JournalState> onJournal) {
+        prefetched = epochs.readHinted(position.epoch())
+                .map(epochRecord -> new EpochRecovery(store, scheduler, epochRecord))
+                .orElse(null);
+        if (prefetched == null || !prefetched.tryReadBelow(position, onJournal)) {
+            recoverReadOnly(position).ifPresent(state -> onJournal.accept(state.journal()));
+        }
+    }
+
+    /**
      * Returns a committed state that includes every operation acknowledged before the call, or empty if the container has
      * never had an owner. Writes nothing, so a live owner may later collect the chunks that the result references.
      *
-     * <p>This is also the prefetch of a planned handoff: a following {@link #claim} reads only what was written since.
+     * <p>A following {@link #claim} reads only what was written since.
      *
      * @throws FencedException if every attempt was invalidated by a takeover or a checkpoint
      * @throws CorruptObjectException if a needed object is damaged or lost

@@ -2,9 +2,11 @@ package io.epochstore.core.takeover;
 
 import static io.epochstore.core.takeover.TakeoverFixture.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Format;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.time.Duration;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -25,8 +28,8 @@ class TakeoverBoundTest {
     enum Scenario {
         PREFETCHED_HANDOFF(2, 20),
         EXACT_HINT(5, 600),
-        EPOCH_HINT(8, 700),
-        NO_HINT(11, 900),
+        EPOCH_HINT(7, 800),
+        NO_HINT(10, 1000),
         NO_HINT_LIVE_WRITER(29, 2500);
 
         final int maxRoundTrips;
@@ -51,6 +54,36 @@ class TakeoverBoundTest {
                     scenario, cost.duration().dividedBy(ROUND_TRIP), cost.requestCount());
             assertThat(cost.duration()).isLessThanOrEqualTo(ROUND_TRIP.multipliedBy(scenario.maxRoundTrips));
             assertThat(cost.requestCount()).isLessThanOrEqualTo(scenario.maxRequests);
+        });
+    }
+
+    @Test
+    void prefetchTakesThreeRoundTripsAndReadsOnlyCommittedSlots() {
+        runScenario(1, fixture -> {
+            fixture.store.setLatencyModel(_ -> ROUND_TRIP);
+            TestNode owner = fixture.startOwner("owner");
+            owner.writeJournalRecords(10);
+            owner.appendSerially(100);
+            Duration startTime = fixture.simulation.getElapsedTime();
+            long earlierReadCount = fixture.store.getRequestCount(Operation.READ);
+
+            fixture.startNode("contender").prefetch(owner.getHint());
+
+            assertThat(fixture.simulation.getElapsedTime().minus(startTime)).isEqualTo(ROUND_TRIP.multipliedBy(3));
+            assertThat(fixture.store.getRequestCount(Operation.READ) - earlierReadCount)
+                    .isEqualTo(1 + 10 + 100);
+        });
+    }
+
+    @Test
+    void prefetchReportsLostLogChunk() {
+        runScenario(1, fixture -> {
+            TestNode owner = fixture.startOwner("owner");
+            owner.appendSerially(10);
+            fixture.deleteObject(TakeoverFixture.getLogKey(1, 4));
+
+            assertThatThrownBy(() -> fixture.startNode("contender").prefetch(owner.getHint()))
+                    .isInstanceOf(CorruptObjectException.class);
         });
     }
 
@@ -90,7 +123,7 @@ class TakeoverBoundTest {
         } else {
             owner.appendSerially(Format.MAX_LIVE_LOG_CHUNKS - 8);
             if (scenario == Scenario.PREFETCHED_HANDOFF) {
-                assertThat(contender.recoverReadOnly(TakeoverHint.NONE)).isPresent();
+                contender.prefetch(owner.getHint());
             }
             owner.appendSerially(8);
         }

@@ -89,6 +89,10 @@ final class TestNode {
         return fixture.scheduler.await(startClaim(hint));
     }
 
+    void prefetch(TakeoverHint position) {
+        runTask(() -> takeover.prefetch(position, _ -> {}));
+    }
+
     Optional<RecoveredState> recoverReadOnly(TakeoverHint hint) {
         return fixture.scheduler.await(scheduler.fork("recover", () -> takeover.recoverReadOnly(hint)));
     }

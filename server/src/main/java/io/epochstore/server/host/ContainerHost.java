@@ -69,6 +69,17 @@ public final class ContainerHost implements AutoCloseable {
         return supervisors.get(containerId).getContainer();
     }
 
+    /** Returns how far a container has committed, with epoch 0 if it does not serve here. */
+    public EpochPosition getPosition(int containerId) {
+        validateContainerId(containerId);
+        return supervisors
+                .get(containerId)
+                .getTenure()
+                .flatMap(Tenure::getServingStatus)
+                .map(status -> Hints.toPosition(status.hint()))
+                .orElse(EpochPosition.getDefaultInstance());
+    }
+
     /** Seals a container, redirects its clients to {@code target}, and returns the position of the seals. */
     public CompletableFuture<EpochPosition> handOff(int containerId, Member target) {
         return supervisors.get(containerId).handOff(target).thenApply(Hints::toPosition);

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -189,15 +190,15 @@ final class ContainerSupervisor {
 
     /** Waits up to {@code timeout}, and returns whether the role has changed since the previous call. */
     private boolean awaitRoleChange(Duration timeout) {
-        CompletableFuture<Boolean> change;
-        synchronized (this) {
-            change = roleChange;
-        }
-        boolean changed = scheduler.awaitCompletion(change, timeout);
+        boolean changed = scheduler.awaitCompletion(getRoleChange(), timeout);
         synchronized (this) {
             roleChange = new CompletableFuture<>();
         }
         return changed;
+    }
+
+    private synchronized CompletableFuture<Boolean> getRoleChange() {
+        return roleChange;
     }
 
     private synchronized Container createInstance() {
@@ -236,9 +237,14 @@ final class ContainerSupervisor {
         Stopwatch stopwatch = Stopwatch.createStarted();
         boolean planned = getRole() == Role.TARGET;
         TakeoverHint hint = Hints.toHint(getEntry().getHint());
+        String description = "takeover";
         if (planned) {
+            hint = requestPosition().orElse(hint);
             scheduler.await(container.prefetch(hint));
-            hint = requestHandoff(hint);
+            long prefetchMillis = stopwatch.elapsed().toMillis();
+            hint = requestHandoff().orElse(hint);
+            description = "handoff (prefetched at " + prefetchMillis + " ms, sealed at "
+                    + stopwatch.elapsed().toMillis() + " ms)";
         }
         ContainerStatus status = scheduler.await(container.open(hint));
         long durationMillis = stopwatch.elapsed().toMillis();
@@ -258,37 +264,50 @@ final class ContainerSupervisor {
                 "Container {} serves epoch {} after a {} of {} ms",
                 containerId,
                 status.epoch(),
-                planned ? "handoff" : "takeover",
+                description,
                 durationMillis);
         applyAssignment();
     }
 
-    /** Returns the hint for the takeover. If the owner does not answer, the takeover fences it. */
-    private TakeoverHint requestHandoff(TakeoverHint assignedHint) {
-        ClusterView view = context.coordinator().getView();
-        ContainerEntry entry = view.getContainer(containerId);
-        Optional<Member> owner = view.findMember(entry.getOwner());
-        if (Role.of(entry, context.self()) != Role.TARGET || owner.isEmpty()) {
-            return assignedHint;
+    private Optional<TakeoverHint> requestPosition() {
+        try {
+            return callOwner(owner -> context.transport().requestPosition(owner, containerId));
+        } catch (StatusRuntimeException _) {
+            return Optional.empty();
         }
+    }
+
+    /** Returns the position of the seals. If the owner does not answer, the takeover fences it. */
+    private Optional<TakeoverHint> requestHandoff() {
         HandOffRequest request = HandOffRequest.newBuilder()
                 .setContainerId(containerId)
                 .setTarget(context.self().getIncarnation())
                 .build();
         try {
-            EpochPosition sealed = scheduler.await(context.transport().requestHandoff(owner.get(), request));
-            return sealed.getEpoch() > 0 ? Hints.toHint(sealed) : assignedHint;
+            return callOwner(owner -> context.transport().requestHandoff(owner, request));
         } catch (StatusRuntimeException failure) {
-            LOG.warn(
-                    "Node {} did not hand off container {}: {}",
-                    owner.get().getNodeId(),
-                    containerId,
-                    failure.getMessage());
+            LOG.warn("The owner did not hand off container {}: {}", containerId, failure.getMessage());
             if (readFreshRole().filter(Role::mayOpen).isEmpty()) {
                 throw failure;
             }
-            return assignedHint;
+            return Optional.empty();
         }
+    }
+
+    /** Returns the owner's answer, or empty as soon as the owner has failed over to this node. */
+    private Optional<TakeoverHint> callOwner(Function<Member, CompletableFuture<EpochPosition>> call) {
+        CompletableFuture<Boolean> change = getRoleChange();
+        ClusterView view = context.coordinator().getView();
+        ContainerEntry entry = view.getContainer(containerId);
+        Optional<Member> owner = view.findMember(entry.getOwner());
+        if (Role.of(entry, context.self()) != Role.TARGET || owner.isEmpty()) {
+            return Optional.empty();
+        }
+        CompletableFuture<EpochPosition> response = call.apply(owner.get());
+        scheduler.awaitCompletion(CompletableFuture.anyOf(response, change));
+        return response.isDone() || getRole() != Role.OWNER
+                ? Optional.of(Hints.toHint(scheduler.await(response))).filter(position -> position.epoch() > 0)
+                : Optional.empty();
     }
 
     private void recordOpenFailure(Throwable cause) {

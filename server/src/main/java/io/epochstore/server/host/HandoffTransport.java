@@ -5,8 +5,11 @@ import io.epochstore.protocol.v1.peer.HandOffRequest;
 import io.epochstore.protocol.v1.peer.Member;
 import java.util.concurrent.CompletableFuture;
 
-/** The call from the target of a planned handoff to the container's owner. */
+/** The calls from the target of a planned handoff to the container's owner. */
 public interface HandoffTransport {
+    /** Returns how far {@code owner} has committed. Fails after a short deadline. */
+    CompletableFuture<EpochPosition> requestPosition(Member owner, int containerId);
+
     /** Returns where {@code owner} sealed the container. Fails after a short deadline. */
     CompletableFuture<EpochPosition> requestHandoff(Member owner, HandOffRequest request);
 }

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 
@@ -31,8 +32,12 @@ import java.util.function.IntFunction;
 final class AppendCall implements StreamObserver<AppendRequest> {
     private final RequestRouter router;
     private final MemoryBudget appendBudget;
+    private final PausedStreams pausedStreams;
     private final Executor flushExecutor;
     private final ResponseStream<AppendResponse> responses;
+
+    /** Reused while it is pending, so that a stream that is resumed early adds no waiter. Confined to {@link #onNext}. */
+    private CompletableFuture<?> readCondition = CompletableFuture.allOf();
 
     // Guarded by this.
     private final List<AppendReply> unsentReplies = new ArrayList<>();
@@ -43,10 +48,12 @@ final class AppendCall implements StreamObserver<AppendRequest> {
     AppendCall(
             RequestRouter router,
             MemoryBudget appendBudget,
+            PausedStreams pausedStreams,
             Executor flushExecutor,
             StreamObserver<AppendResponse> observer) {
         this.router = router;
         this.appendBudget = appendBudget;
+        this.pausedStreams = pausedStreams;
         this.flushExecutor = flushExecutor;
         this.responses = new ResponseStream<>(observer, Calls.CONTROL_BUFFER_BYTES);
         responses.enableManualFlowControl();
@@ -74,8 +81,11 @@ final class AppendCall implements StreamObserver<AppendRequest> {
         } finally {
             payload.release();
         }
-        Futures.addListener(
-                responses.whenReady().thenCompose(_ -> appendBudget.whenAvailable()), responses::requestNext);
+        if (readCondition.isDone()) {
+            readCondition = responses.whenReady().thenCompose(_ -> appendBudget.whenAvailable());
+        }
+        CompletableFuture<?> condition = readCondition;
+        Futures.addListener(pausedStreams.pauseUntil(condition), () -> resumeReading(condition));
     }
 
     @Override
@@ -87,6 +97,15 @@ final class AppendCall implements StreamObserver<AppendRequest> {
     public synchronized void onCompleted() {
         halfClosed = true;
         flushReplies();
+    }
+
+    private void resumeReading(CompletableFuture<?> condition) {
+        if (condition.isDone() || responses.isReady()) {
+            responses.requestNext();
+        } else {
+            responses.finishCall(Status.RESOURCE_EXHAUSTED.withDescription("the client does not read its replies, and "
+                    + PausedStreams.MAX_STREAMS + " other streams are paused"));
+        }
     }
 
     private static Status validateFraming(AppendRequest request) {

@@ -3,6 +3,7 @@ package io.epochstore.server.rpc;
 import com.google.common.net.HostAndPort;
 import io.epochstore.protocol.ClusterIdInterceptor;
 import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.GetPositionRequest;
 import io.epochstore.protocol.v1.peer.HandOffRequest;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
@@ -27,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,17 +68,27 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport {
     }
 
     @Override
+    public CompletableFuture<EpochPosition> requestPosition(Member owner, int containerId) {
+        GetPositionRequest request =
+                GetPositionRequest.newBuilder().setContainerId(containerId).build();
+        return callOwner(owner, (stub, observer) -> stub.getPosition(request, observer));
+    }
+
+    @Override
     public CompletableFuture<EpochPosition> requestHandoff(Member owner, HandOffRequest request) {
+        return callOwner(owner, (stub, observer) -> stub.handOff(request, observer));
+    }
+
+    private CompletableFuture<EpochPosition> callOwner(
+            Member owner, BiConsumer<PeerServiceGrpc.PeerServiceStub, StreamObserver<EpochPosition>> call) {
         var position = new CompletableFuture<EpochPosition>();
         ManagedChannel channel = openChannel(owner);
-        PeerServiceGrpc.newStub(channel)
-                .withDeadlineAfter(HANDOFF_TIMEOUT)
-                .handOff(
-                        request,
-                        new CallObserver<>(
-                                channel,
-                                position::complete,
-                                status -> position.completeExceptionally(status.asRuntimeException())));
+        call.accept(
+                PeerServiceGrpc.newStub(channel).withDeadlineAfter(HANDOFF_TIMEOUT),
+                new CallObserver<>(
+                        channel,
+                        position::complete,
+                        status -> position.completeExceptionally(status.asRuntimeException())));
         return position;
     }
 

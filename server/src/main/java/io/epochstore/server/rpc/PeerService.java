@@ -3,6 +3,7 @@ package io.epochstore.server.rpc;
 import static io.epochstore.server.rpc.Calls.completeCall;
 
 import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.GetPositionRequest;
 import io.epochstore.protocol.v1.peer.HandOffRequest;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
@@ -52,6 +53,11 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
         if (latestHeartbeat != null) {
             stream.sendResponse(latestHeartbeat);
         }
+    }
+
+    @Override
+    public void getPosition(GetPositionRequest request, StreamObserver<EpochPosition> responses) {
+        completeCall(responses, host.getPosition(request.getContainerId()));
     }
 
     @Override

@@ -30,7 +30,8 @@ public final class RpcServer implements AutoCloseable {
     /** Bounds what a client can have buffered here, per stream, while the node does not read. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
-    private static final int MAX_HEADER_BYTES = 8 << 10;
+    private static final long MAX_PARTIAL_REQUEST_BYTES = 128 << 20;
+private static final int MAX_HEADER_BYTES = 8 << 10;
     private static final long IDLE_CONNECTION_TIMEOUT_MINUTES = 5;
     private static final int MAX_SOCKET_READ_BYTES = 1 << 20;
     private static final Duration SHUTDOWN_GRACE_PERIOD = Duration.ofMillis(100);
@@ -59,7 +60,8 @@ public final class RpcServer implements AutoCloseable {
                         new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(16))
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
-                .maxConcurrentCallsPerConnection(limits.maxStreamsPerConnection())
+                .addStreamTracerFactory(new PartialRequestLimiter(MAX_PARTIAL_REQUEST_BYTES))
+.maxConcurrentCallsPerConnection(limits.maxStreamsPerConnection())
                 .maxInboundMetadataSize(MAX_HEADER_BYTES)
                 .maxConnectionIdle(IDLE_CONNECTION_TIMEOUT_MINUTES, TimeUnit.MINUTES)
                 .keepAliveTime(30, TimeUnit.SECONDS)

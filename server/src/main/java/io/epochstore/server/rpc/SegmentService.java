@@ -43,10 +43,14 @@ import java.util.function.Function;
 
 /** The data API. Containers validate the arguments; this class checks the limits that only the protocol has. */
 public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplBase {
-    private final RequestRouter router;
+    private static final long SUBSCRIPTION_SEND_BYTES = 64 << 20;
+
+private final RequestRouter router;
     private final MemoryBudget appendBudget;
     private final EventLoops eventLoops;
     private final RangeReadHandler rangeReads;
+private final PausedStreams pausedAppendStreams = new PausedStreams();
+private final MemoryBudget subscriptionSendBudget = new MemoryBudget(SUBSCRIPTION_SEND_BYTES);
 
     public SegmentService(RequestRouter router, MemoryBudget appendBudget, EventLoops eventLoops, Scheduler scheduler) {
         this.router = router;
@@ -159,7 +163,7 @@ public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplB
 
     @Override
     public StreamObserver<AppendRequest> append(StreamObserver<AppendResponse> responses) {
-        return new AppendCall(router.restrictToCaller(), appendBudget, eventLoops::executeAfterCurrentTask, responses);
+        return new AppendCall(router.restrictToCaller(), appendBudget, pausedAppendStreams, eventLoops::executeAfterCurrentTask, responses);
     }
 
     @Override
@@ -169,7 +173,7 @@ public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplB
 
     @Override
     public StreamObserver<SubscribeRequest> subscribe(StreamObserver<SubscribeResponse> responses) {
-        return new SubscribeCall(router.restrictToCaller(), responses);
+        return new SubscribeCall(router.restrictToCaller(), subscriptionSendBudget, responses);
     }
 
     private void respondWithSegment(

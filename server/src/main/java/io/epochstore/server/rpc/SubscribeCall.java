@@ -3,6 +3,7 @@ package io.epochstore.server.rpc;
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.SegmentStore;
 import io.epochstore.core.api.TailEvent;
 import io.epochstore.core.api.TailListener;
@@ -20,8 +21,13 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,15 +36,18 @@ import org.slf4j.LoggerFactory;
  * One {@code Subscribe} stream, with one {@link TailSession} for each container. Thread-safe.
  *
  * <p>Nothing is queued for a slow client. While the stream is not ready, its sessions fall behind. A subscription that
- * reaches its limit is detached from its session, and is attached again at the same offset when the limit rises.
+ * reaches its limit is detached from its session, and is attached again at the same offset when the limit rises. The same
+ * applies while the node's budget for unsent data is exhausted.
  */
 final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListener {
     private static final Logger LOG = LoggerFactory.getLogger(SubscribeCall.class);
     private static final int MAX_SUBSCRIPTIONS = 1 << 17;
     private static final int MAX_BUFFERED_BYTES = 4 << 20;
+    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
 
     private final RequestRouter router;
     private final ResponseStream<SubscribeResponse> responses;
+    private final SendAccount sendAccount;
     private final AtomicBoolean resumePending = new AtomicBoolean();
 
     // Guarded by this.
@@ -49,16 +58,22 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
     /** Each attachment has a new id, so that late events of an earlier one are recognized and dropped. */
     private final Map<Long, Attachment> attachments = new HashMap<>();
 
+    /** The subscriptions that were detached because {@code sendAccount} refused their data. */
+    private final Set<Subscription> throttled = new LinkedHashSet<>();
+
     private long lastAttachmentId;
+    private boolean drainPending;
     private boolean terminated;
 
     private record ContainerSession(SegmentStore container, TailSession session) {}
 
     private record Attachment(Subscription subscription, TailSession session) {}
 
-    SubscribeCall(RequestRouter router, StreamObserver<SubscribeResponse> observer) {
+    SubscribeCall(RequestRouter router, MemoryBudget sendBudget, StreamObserver<SubscribeResponse> observer) {
         this.router = router;
-        this.responses = new ResponseStream<>(observer, MAX_BUFFERED_BYTES);
+        this.sendAccount = new SendAccount(sendBudget);
+        // With a threshold of one byte, readiness means that everything has been sent.
+        this.responses = new ResponseStream<>(observer, 1);
         this.batcher = new EventBatcher(responses::sendResponse);
         responses.addTerminationListener(this::closeSessions);
         responses.enableManualFlowControl();
@@ -91,11 +106,12 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
 
     @Override
     public boolean isReady() {
-        boolean ready = responses.isReady();
-        if (!ready && !resumePending.getAndSet(true)) {
-            Futures.addListener(responses.whenReady(), this::resumeSessions);
+        if (sendAccount.getUnsentBytes() < MAX_BUFFERED_BYTES) {
+            return true;
         }
-        return ready;
+        resumePending.set(true);
+        // The stream may have drained before the flag was set.
+        return sendAccount.getUnsentBytes() < MAX_BUFFERED_BYTES;
     }
 
     @Override
@@ -117,6 +133,9 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
                     data.bytes().release();
                 }
             }
+        }
+        if (!drainPending) {
+            awaitDrain();
         }
     }
 
@@ -149,6 +168,10 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
                 return;
             }
             int length = Math.min(ProtocolLimits.MAX_READ_RESPONSE_BYTES, bytes.writerIndex() - index);
+            if (!sendAccount.tryCharge(length)) {
+                throttleSubscription(subscription);
+                return;
+            }
             batcher.addData(subscription.id, subscription.nextOffset, Payloads.toByteString(bytes, index, length));
             subscription.nextOffset += length;
         }
@@ -165,11 +188,29 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
         Subscription subscription = subscriptions.get(limit.getSubscriptionId());
         if (subscription != null) {
             subscription.limitOffset = Math.max(subscription.limitOffset, limit.getLimitOffset());
-            if (subscription.nextOffset < subscription.limitOffset
-                    && !attachments.containsKey(subscription.attachmentId)) {
-                attachSubscription(subscription);
-            }
+            reattachSubscription(subscription);
         }
+    }
+
+    private void reattachSubscription(Subscription subscription) {
+        if (subscription.nextOffset < subscription.limitOffset && !attachments.containsKey(subscription.attachmentId)) {
+            attachSubscription(subscription);
+        }
+    }
+
+    private void throttleSubscription(Subscription subscription) {
+        detachSubscription(subscription);
+        if (throttled.isEmpty() && sendAccount.getUnsentBytes() == 0) {
+            RETRY_EXECUTOR.execute(this::reattachThrottled);
+        }
+        throttled.add(subscription);
+    }
+
+    private synchronized void reattachThrottled() {
+        List<Subscription> due = List.copyOf(throttled);
+        throttled.clear();
+        due.forEach(this::reattachSubscription);
+        batcher.flush();
     }
 
     private void attachSubscription(Subscription subscription) {
@@ -208,6 +249,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
     private void removeSubscription(long subscriptionId) {
         Subscription subscription = subscriptions.remove(subscriptionId);
         if (subscription != null) {
+            throttled.remove(subscription);
             detachSubscription(subscription);
         }
     }
@@ -217,9 +259,23 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
         batcher.addError(subscription.id, error);
     }
 
-    private synchronized void resumeSessions() {
-        resumePending.set(false);
-        sessions.values().forEach(entry -> entry.session().resume());
+    private void awaitDrain() {
+        drainPending = true;
+        CompletableFuture<Boolean> ready = responses.whenReady();
+        Futures.addListener(ready, () -> onDrained(Futures.getCompleted(ready)));
+    }
+
+    private synchronized void onDrained(boolean callOpen) {
+        if (callOpen && !responses.isReady()) {
+            awaitDrain();
+            return;
+        }
+        drainPending = false;
+        sendAccount.releaseAll();
+        reattachThrottled();
+        if (resumePending.getAndSet(false)) {
+            sessions.values().forEach(entry -> entry.session().resume());
+        }
     }
 
     private synchronized void closeSessions() {
@@ -227,6 +283,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
         sessions.values().forEach(entry -> entry.session().close());
         sessions.clear();
         attachments.clear();
+        throttled.clear();
     }
 
     private static final class Subscription {
