@@ -23,19 +23,15 @@ final class PausedStreams {
         }
         var pause = new CompletableFuture<Boolean>();
         addPause(pause).ifPresent(evicted -> evicted.complete(false));
-        Futures.addListener(condition, () -> {
-            removePause(pause);
-            pause.complete(true);
-        });
+        Futures.addListener(condition, () -> pause.complete(true));
         return pause;
     }
 
     private synchronized Optional<CompletableFuture<Boolean>> addPause(CompletableFuture<Boolean> pause) {
-        pauses.add(pause);
+        pauses.removeIf(CompletableFuture::isDone);
+pauses.add(pause);
         return pauses.size() > MAX_STREAMS ? Optional.of(pauses.remove()) : Optional.empty();
     }
 
-    private synchronized void removePause(CompletableFuture<Boolean> pause) {
-        pauses.remove(pause);
-    }
+    
 }

@@ -31,7 +31,7 @@ public final class RpcServer implements AutoCloseable {
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
     private static final long MAX_PARTIAL_REQUEST_BYTES = 128 << 20;
-private static final int MAX_HEADER_BYTES = 8 << 10;
+    private static final int MAX_HEADER_BYTES = 8 << 10;
     private static final long IDLE_CONNECTION_TIMEOUT_MINUTES = 5;
     private static final int MAX_SOCKET_READ_BYTES = 1 << 20;
     private static final Duration SHUTDOWN_GRACE_PERIOD = Duration.ofMillis(100);
@@ -61,7 +61,7 @@ private static final int MAX_HEADER_BYTES = 8 << 10;
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
                 .addStreamTracerFactory(new PartialRequestLimiter(MAX_PARTIAL_REQUEST_BYTES))
-.maxConcurrentCallsPerConnection(limits.maxStreamsPerConnection())
+                .maxConcurrentCallsPerConnection(limits.maxStreamsPerConnection())
                 .maxInboundMetadataSize(MAX_HEADER_BYTES)
                 .maxConnectionIdle(IDLE_CONNECTION_TIMEOUT_MINUTES, TimeUnit.MINUTES)
                 .keepAliveTime(30, TimeUnit.SECONDS)

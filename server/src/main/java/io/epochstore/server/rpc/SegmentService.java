@@ -45,12 +45,12 @@ import java.util.function.Function;
 public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplBase {
     private static final long SUBSCRIPTION_SEND_BYTES = 64 << 20;
 
-private final RequestRouter router;
+    private final RequestRouter router;
     private final MemoryBudget appendBudget;
     private final EventLoops eventLoops;
     private final RangeReadHandler rangeReads;
-private final PausedStreams pausedAppendStreams = new PausedStreams();
-private final MemoryBudget subscriptionSendBudget = new MemoryBudget(SUBSCRIPTION_SEND_BYTES);
+    private final PausedStreams pausedAppendStreams = new PausedStreams();
+    private final MemoryBudget subscriptionSendBudget = new MemoryBudget(SUBSCRIPTION_SEND_BYTES);
 
     public SegmentService(RequestRouter router, MemoryBudget appendBudget, EventLoops eventLoops, Scheduler scheduler) {
         this.router = router;
@@ -163,7 +163,12 @@ private final MemoryBudget subscriptionSendBudget = new MemoryBudget(SUBSCRIPTIO
 
     @Override
     public StreamObserver<AppendRequest> append(StreamObserver<AppendResponse> responses) {
-        return new AppendCall(router.restrictToCaller(), appendBudget, pausedAppendStreams, eventLoops::executeAfterCurrentTask, responses);
+        return new AppendCall(
+                router.restrictToCaller(),
+                appendBudget,
+                pausedAppendStreams,
+                eventLoops::executeAfterCurrentTask,
+                responses);
     }
 
     @Override
