@@ -29,9 +29,7 @@ final class PausedStreams {
 
     private synchronized Optional<CompletableFuture<Boolean>> addPause(CompletableFuture<Boolean> pause) {
         pauses.removeIf(CompletableFuture::isDone);
-pauses.add(pause);
+        pauses.add(pause);
         return pauses.size() > MAX_STREAMS ? Optional.of(pauses.remove()) : Optional.empty();
     }
-
-    
 }
