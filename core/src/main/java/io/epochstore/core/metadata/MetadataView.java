@@ -96,7 +96,7 @@ public sealed class MetadataView permits MetadataBatch {
 
     /** Scans the ids, from {@code firstSegmentId} on, of truncated or deleted segments whose extents may need marking. */
     public Stream<Long> scanPendingMarks(long firstSegmentId) {
-        return scanTable(Table.PENDING_MARKS, firstSegmentId).map(row -> Table.decodeField(row.getKey(), 0));
+        return scanTable(Table.PENDING_MARKS, firstSegmentId).map(row -> codec.decodeKeyField(row.getKey(), 0));
     }
 
     public Optional<WriterRow> getWriter(WriterKey key) {
@@ -147,7 +147,7 @@ public sealed class MetadataView permits MetadataBatch {
     public OptionalLong findOffsetByTime(long segmentId, long minOffset, long timeMillis) {
         return rows.scan(
                         Table.EXTENTS.encodeKey(segmentId, minOffset + 1),
-                        RowCodec.getExtentTimeBound(segmentId, timeMillis),
+                        codec.getExtentTimeBound(segmentId, timeMillis),
                         Table.EXTENTS.getEnd(segmentId))
                 .mapToLong(row -> Math.max(minOffset, codec.decodeExtent(row).findOffsetByTime(timeMillis)))
                 .findFirst();

@@ -3,6 +3,7 @@ package io.epochstore.core.metadata;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.chunk.ChunkExtent;
 import io.epochstore.core.layout.BinaryReader;
 import io.epochstore.core.layout.BinaryWriter;
 import io.epochstore.core.layout.ChunkKey;
@@ -44,10 +45,14 @@ final class RowCodec {
     }
 
     /** Returns the position of the segment's first extent whose last commit is at or after {@code timeMillis}. */
-    static KeyBound getExtentTimeBound(long segmentId, long timeMillis) {
+    KeyBound getExtentTimeBound(long segmentId, long timeMillis) {
         KeyBound segmentStart = KeyBound.before(Table.EXTENTS.encodeKey(segmentId));
         KeyBound segmentEnd = Table.EXTENTS.getEnd(segmentId);
-        return key -> segmentStart.isAfter(key) || (segmentEnd.isAfter(key) && Table.decodeField(key, 2) < timeMillis);
+        return key -> segmentStart.isAfter(key) || (segmentEnd.isAfter(key) && decodeKeyField(key, 2) < timeMillis);
+    }
+
+    long decodeKeyField(byte[] key, int fieldIndex) {
+        return decodeValue(new Row(key, new byte[0]), _ -> Table.decodeField(key, fieldIndex));
     }
 
     static byte[] encodePackKey(PackKey key) {
@@ -154,12 +159,8 @@ final class RowCodec {
             List<TimeIndex.Sample> samples = new ArrayList<>(value.readList(reader ->
                     new TimeIndex.Sample(endOffset - reader.readVarLong(), timeMillis - reader.readVarLong())));
             samples.add(new TimeIndex.Sample(endOffset, timeMillis));
-            return new ExtentRow(
-                    Table.decodeField(row.getKey(), 0),
-                    endOffset - length,
-                    length,
-                    chunk,
-                    position,
+            return ExtentRow.of(
+                    new ChunkExtent(Table.decodeField(row.getKey(), 0), endOffset - length, length, chunk, position),
                     new TimeIndex(samples));
         });
     }

@@ -59,6 +59,7 @@ final class Block {
 
         RowDecoder(int restart) {
             reader.skipBytes(ByteBuffer.wrap(bytes).getInt(rowsSizeBytes + restart * Integer.BYTES));
+            reader.check(reader.hasRemaining(), "restart point %s is at the end of the rows", restart);
         }
 
         byte[] peekKey() {

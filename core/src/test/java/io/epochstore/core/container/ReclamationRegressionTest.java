@@ -12,7 +12,6 @@ import io.epochstore.core.checkpoint.CheckpointSettings;
 import io.epochstore.core.chunk.ChunkExtent;
 import io.epochstore.core.compaction.CompactionSettings;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.core.fsck.FsckOptions;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.SegmentChunkKey;
 import io.epochstore.core.metadata.ExtentRow;
@@ -137,11 +136,12 @@ class ReclamationRegressionTest {
                             ? first.deleteSegment(PRELOADED_SEGMENT_ID)
                             : first.truncateSegment(PRELOADED_SEGMENT_ID, chunkCount));
             cluster.await(first.checkpointNow());
-            var _ = first.collectNow();
-            cluster.sleepMillis(1500);
+            String firstKey = extents.getFirst().chunk().format();
+            for (int poll = 0; poll < 6000 && cluster.getObjects().containsKey(firstKey); poll++) {
+                cluster.sleepMillis(10);
+            }
             first.close();
-            assertThat(cluster.runFsck(new FsckOptions(0, 2, 0)).markedObjects())
-                    .isBetween(4000L, chunkCount - 4000L);
+            assertThat(cluster.findKeys("/segment/").size()).isBetween(chunkCount / 2, chunkCount - 1);
 
             cluster.openContainer("b");
             cluster.sleepMillis(120_000);

@@ -135,11 +135,7 @@ final class TestCluster {
 
     /** Checks the whole store, without latency or faults. */
     FsckReport runFsck() {
-        return runFsck(FsckOptions.FULL);
-    }
-
-    FsckReport runFsck(FsckOptions options) {
-        return new Fsck(store.getBackingStore(), CLUSTER, environment, options).run();
+        return new Fsck(store.getBackingStore(), CLUSTER, environment, FsckOptions.FULL).run();
     }
 
     Container createContainer(String nodeId, int containerId) {

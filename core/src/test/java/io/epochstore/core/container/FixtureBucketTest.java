@@ -1,0 +1,51 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.format.ObjectArchive;
+import io.epochstore.core.fsck.FsckReport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every release must open the bucket that the first one wrote. Never replace the stored bucket. */
+class FixtureBucketTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storedBucketIsReadCompactedAndCollected(boolean crashed) {
+        runScenario(cluster -> {
+            cluster.getObjects().putAll(FixtureBucket.readObjects());
+            if (crashed) {
+                // The last slots of the last epoch are its owner's seals.
+                cluster.getObjects().remove(cluster.findKeys("c3/E4/log/").getLast());
+                cluster.getObjects().remove(cluster.findKeys("c3/E4/journal/").getLast());
+            }
+            FsckReport stored = cluster.runFsck();
+            assertThat(stored.problems()).isEmpty();
+            assertThat(stored.markedObjects()).isPositive();
+            assertThat(cluster.findKeys("/segment/")).hasSize(3);
+
+            Container container = cluster.openContainer("new");
+            FixtureBucket.assertContent(cluster, container);
+            cluster.await(container.compactNow());
+            cluster.await(container.collectNow());
+
+            assertThat(cluster.findKeys("c3/E1/segment/")).hasSizeLessThanOrEqualTo(1);
+            assertThat(cluster.findKeys("/pack/")).isEmpty();
+            assertThat(cluster.runFsck().problems()).isEmpty();
+            FixtureBucket.assertContent(cluster, cluster.openContainer("next"));
+        });
+    }
+
+    @Test
+    void currentCodeWritesAnEquivalentBucket() {
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            FixtureBucket.writeBucket(cluster);
+            ObjectArchive.writeCandidate(FixtureBucket.FILE_NAME, cluster.getObjects());
+
+            FixtureBucket.assertContent(cluster, cluster.openContainer("new"));
+        });
+    }
+}

@@ -1,0 +1,128 @@
+package io.epochstore.core.format;
+
+import static io.epochstore.core.format.SampleObjects.SEGMENT_ID;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.chunk.ChunkExtent;
+import io.epochstore.core.chunk.ChunkReader;
+import io.epochstore.core.journal.JournalRecord;
+import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.JournalKey;
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.layout.Slot;
+import io.epochstore.core.log.LogChunk;
+import io.epochstore.core.log.LogHeader;
+import io.epochstore.core.log.LogReader;
+import io.epochstore.core.metadata.Counter;
+import io.epochstore.core.metadata.MetadataView;
+import io.epochstore.core.table.TableView;
+import io.epochstore.core.takeover.EpochRecord;
+import io.epochstore.simulator.InMemoryObjectStore;
+import io.epochstore.simulator.Simulation;
+import java.util.List;
+import java.util.NavigableMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+/** Pins format version 1. A failure means that the code is incompatible with existing stores: never edit the golden file. */
+class StoredFormatTest {
+    @Test
+    void writersProduceTheGoldenBytes() {
+        NavigableMap<String, byte[]> written =
+                SampleObjects.GOLDEN.writeObjects().getObjects();
+        ObjectArchive.writeCandidate(SampleObjects.GOLDEN_FILE, written);
+
+        NavigableMap<String, byte[]> golden = ObjectArchive.readObjects(SampleObjects.GOLDEN_FILE);
+        assertThat(written.keySet()).isEqualTo(golden.keySet());
+        golden.forEach((key, expected) ->
+                assertThat(written.get(key)).as(key).inHexadecimal().isEqualTo(expected));
+    }
+
+    @Test
+    void readersDecodeTheGoldenBytes() {
+        var objects = new InMemoryObjectStore();
+        objects.getObjects().putAll(ObjectArchive.readObjects(SampleObjects.GOLDEN_FILE));
+        assertDecodesTo(SampleObjects.GOLDEN, objects);
+    }
+
+    @Property(tries = 200)
+    void everyFormatPreservesNumbersAroundEachPowerOfTwo(
+            @ForAll @IntRange(min = 30, max = 61) int exponent, @ForAll @IntRange(max = 5) int distance) {
+        var samples = new SampleObjects((1L << exponent) - distance);
+        assertDecodesTo(samples, samples.writeObjects());
+    }
+
+    private static void assertDecodesTo(SampleObjects expected, InMemoryObjectStore objects) {
+        assertThat(ClusterRecord.load(List.of(objects)))
+                .isEqualTo(new ClusterRecord(SampleObjects.CLUSTER_ID, 256, List.of("bucket")));
+        ContainerStore store = SampleObjects.openStore(objects);
+        assertEpochs(store);
+        assertSlots(expected, store);
+        new Simulation(0).run(environment -> {
+            byte[] table = objects.getObjects().get(expected.getTableKey().format());
+            TableView view = SampleObjects.openTables(store, environment.scheduler())
+                    .openView(List.of(
+                            expected.describeTable(table.length, table.length - SampleObjects.findEnvelope(table))));
+            assertRows(expected, new MetadataView(store.containerId(), view));
+            var chunks = new ChunkReader(store, environment.scheduler());
+            assertChunk(expected.getExtent().getLocation(), chunks);
+            assertChunk(
+                    ChunkExtent.ofSegmentChunk(expected.getSegmentChunkKey(), SampleObjects.PAYLOAD.length()), chunks);
+        });
+    }
+
+    private static void assertEpochs(ContainerStore store) {
+        EpochRecord second = EpochRecord.read(store, 2).orElseThrow();
+        var ownerSeal = new JournalKey(store.containerId(), 1, 1);
+        assertThat(second.ownerId()).isEqualTo("node-2");
+        assertThat(second.getPermanentSeals()).containsExactly(ownerSeal, new LogKey(store.containerId(), 1, 0));
+        assertThat(JournalRecord.readSlot(store, ownerSeal)).isEqualTo(new Slot.Sealed<JournalRecord>(1));
+        assertThat(JournalRecord.readSlot(store, new JournalKey(store.containerId(), 2, 1)))
+                .isEqualTo(new Slot.Sealed<JournalRecord>(0));
+    }
+
+    private static void assertSlots(SampleObjects expected, ContainerStore store) {
+        long timeMillis = SampleObjects.TIME_MILLIS;
+        JournalState snapshot = expected.getJournalState()
+                .applyEdits(expected.getEdits(), timeMillis)
+                .applyEdits(List.of(), timeMillis);
+        assertThat(JournalRecord.readSlot(store, expected.getJournalKey(15)))
+                .isEqualTo(
+                        new Slot.Written<JournalRecord>(new JournalRecord.Delta(expected.getEdits(), timeMillis), 15));
+        assertThat(JournalRecord.readSlot(store, expected.getJournalKey(16)))
+                .isEqualTo(new Slot.Written<JournalRecord>(new JournalRecord.Snapshot(snapshot), 16));
+
+        var log = new LogReader(store);
+        LogHeader header = ((Slot.Written<LogHeader>) log.readSlot(expected.getLogKey())).content();
+        assertThat(header.commitTimeMillis()).isEqualTo(timeMillis);
+        assertThat(header.segments().getFirst().decodeOperations()).isEqualTo(expected.getOperations());
+        try (LogChunk chunk = log.readChunk(header).orElseThrow()) {
+            assertThat(chunk.slicePayload(header.segments().getFirst()).toString(UTF_8))
+                    .isEqualTo(SampleObjects.PAYLOAD);
+        }
+    }
+
+    private static void assertRows(SampleObjects expected, MetadataView rows) {
+        assertThat(rows.getCounter(Counter.NEXT_SERIAL)).isEqualTo(expected.base());
+        assertThat(rows.listSegments("", "", 2)).containsExactly(expected.getSegment());
+        assertThat(rows.getProgress(SEGMENT_ID).markedOffset()).isEqualTo(expected.base());
+        assertThat(rows.scanPendingMarks(0)).containsExactly(SEGMENT_ID);
+        assertThat(rows.scanWriters(SEGMENT_ID)).containsExactly(expected.getWriter());
+        assertThat(rows.scanPacks()).containsExactly(expected.getPack());
+        assertThat(rows.scanGarbage()).containsExactly(expected.getGarbage());
+        assertThat(rows.findExtent(SEGMENT_ID, expected.getExtent().getEndOffset() - 1))
+                .contains(expected.getExtent());
+    }
+
+    private static void assertChunk(ChunkExtent expected, ChunkReader chunks) {
+        assertThat(chunks.readFooter(expected.chunk())).endsWith(expected);
+        assertThat(chunks.readRange(expected, expected.startOffset(), expected.length())
+                        .toString(UTF_8))
+                .isEqualTo(SampleObjects.PAYLOAD);
+    }
+}

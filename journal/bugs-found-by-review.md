@@ -1,0 +1,52 @@
+# Bugs found by review and fuzzing
+
+All of `core` was read against its safety argument after its own tests passed. Each suspicion became a test in
+`ReviewRegressionTest` that failed before the fix.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Age retention deleted an append 2 minutes old under a 5-minute policy | The commit clock ignores a store clock that steps back, but its reference point was the store's time at the takeover. A takeover during the skew froze commit times, and correcting the clock aged the appends | The reference point is at least the container's last commit time |
+| After a clean handoff, the takeover succeeded although the last log chunk or journal record was lost | Only a later record proves a slot committed, and a seal proved nothing | The owner's seal states that all earlier slots are committed |
+| A segment name stayed in the bucket forever | Epoch records embed table descriptors, whose bounds were whole row keys | Bounds in the names table are widened to the ends of that table |
+| A fenced owner reported `DATA_CORRUPTED` for an intact store | Checkpoints, merges and publications did not probe for a later epoch after a 404. The simulation found this independently | They probe first |
+| An owner kept running, with silent tails, after compaction had found it fenced | The maintenance loop treated fencing as a retryable refusal | It stops the epoch |
+| A handoff's prefetch failed with "table chunk is missing" | The cache warm-up raced the live owner's merge and collection | A warm-up never fails |
+
+The first fix leaves a bounded error: the time between the last commit and the takeover cannot be measured while the clocks
+disagree. Trusting the later clock would remove it, but commit times never decrease, so one node whose clock is years ahead
+would then stop retention in that container for years.
+
+## Options for names in epoch records
+
+| Option | Why not |
+|---|---|
+| Keep the first snapshot in a separate, deletable object | One more serial PUT in every takeover |
+| Omit the bounds, and read them from the chunks' indexes | One more round trip, and the journal would depend on the tables |
+| Key names by hash | Listing needs the order of names |
+| **Widen the bounds** | Chosen. All names of a level must be in one chunk, which a merge builds in memory |
+
+## Fuzzing
+
+Four inputs with a valid checksum, all table blocks, threw an exception other than `CorruptObjectException`. In a query
+that would stop the whole container. Random damage cannot reach them; only a defective writer can.
+
+| Input | Exception |
+|---|---|
+| A restart point at the end of the rows | `NoSuchElementException` |
+| A short key in the pending marks table | `IndexOutOfBoundsException` |
+| A short key in a seek by time | `IndexOutOfBoundsException` |
+| An extent row that is not a valid chunk location | `IllegalArgumentException`, at its first use |
+
+A row with a valid checksum and invalid fields is reported under `c<container>/*/table/*` with its row key, because merged
+rows do not carry their chunk.
+
+## Open: classifying keys during a large deletion
+
+The test that deletes 100,000 one-byte chunks first ran `fsck` halfway through, and did not finish in five minutes. Without
+that step its class takes 14 s. The likely cause, not profiled: `findExtent` crosses all tombstones within 2^31 bytes, so
+classifying each marked chunk is quadratic. That range holds 34 full chunks, so only very small chunks are affected.
+
+## What found nothing
+
+The tests derived from other systems' reports found no wrong answer. Nor did the damage matrix, apart from two errors in
+the test itself: it assumed a second pack to swap with, and it forbade replacing a lost seal with a new one.
