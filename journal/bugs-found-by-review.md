@@ -37,6 +37,9 @@ that would stop the whole container. Random damage cannot reach them; only a def
 | A short key in a seek by time | `IndexOutOfBoundsException` |
 | An extent row that is not a valid chunk location | `IllegalArgumentException`, at its first use |
 
+After these fixes, 9,845,553 inputs in 241 s found nothing. The log decoder was then rewritten, and 851,191 more
+inputs in 46 s, starting from that corpus, also found nothing.
+
 A row with a valid checksum and invalid fields is reported under `c<container>/*/table/*` with its row key, because merged
 rows do not carry their chunk.
 
