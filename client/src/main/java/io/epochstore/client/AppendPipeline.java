@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries appends from application threads to the nodes: {@link SegmentWriter}, then on the event loop
- * {@link WriterSession}, {@link ContainerAppendQueue} and {@link AppendStream}. Appends cross to the loop once per
- * linger interval. Confined to the loop, except for {@link #submitAppend} and the getters of final fields.
+ * {@link WriterSession}, {@link ContainerAppendQueue} and {@link AppendStream}. Appends cross to the loop in batches, as
+ * {@link SendPacer} decides. Confined to the loop, except for {@link #submitAppend} and the getters of final fields.
  */
 final class AppendPipeline {
     private static final int TIMEOUT_CHECKS_PER_TIMEOUT = 10;
@@ -22,7 +22,7 @@ final class AppendPipeline {
     private final Transport transport;
     private final RoutingTable routes;
     private final AppendBuffer buffer;
-    private final Duration linger;
+    private final SendPacer pacer;
     private final Duration timeout;
     private final Queue<PendingAppend> submitted = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
@@ -34,13 +34,17 @@ final class AppendPipeline {
         this.transport = transport;
         this.routes = routes;
         this.buffer = new AppendBuffer(config.appendBufferBytes, routes.getContainerCount());
-        this.linger = config.linger;
+        this.pacer = new SendPacer(config.linger, System.nanoTime());
         this.timeout = config.requestTimeout;
         transport.getLoop().execute(() -> transport.addCloseListener(this::failAllWriters));
     }
 
     EventLoop getLoop() {
         return transport.getLoop();
+    }
+
+    SendPacer getPacer() {
+        return pacer;
     }
 
     AppendBuffer getBuffer() {
@@ -51,7 +55,7 @@ final class AppendPipeline {
     void submitAppend(PendingAppend append) {
         submitted.add(append);
         if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
-            getLoop().schedule(linger, this::drainSubmitted);
+            getLoop().schedule(pacer.getDelay(System.nanoTime()), this::drainSubmitted);
         }
     }
 
@@ -68,6 +72,7 @@ final class AppendPipeline {
     }
 
     private void drainSubmitted() {
+        pacer.recordSend(System.nanoTime());
         for (int count = 0; count < MAX_APPENDS_PER_DRAIN && !submitted.isEmpty(); count++) {
             PendingAppend append = submitted.remove();
             if (transport.isClosed()) {
@@ -78,7 +83,7 @@ final class AppendPipeline {
         boolean backlogged = !submitted.isEmpty();
         drainScheduled.set(false);
         if (!submitted.isEmpty() && drainScheduled.compareAndSet(false, true)) {
-            getLoop().schedule(backlogged ? Duration.ZERO : linger, this::drainSubmitted);
+            getLoop().schedule(backlogged ? Duration.ZERO : pacer.getDelay(System.nanoTime()), this::drainSubmitted);
         }
         scheduleTimeoutCheck();
     }

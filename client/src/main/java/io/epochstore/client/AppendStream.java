@@ -60,6 +60,11 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
 
     @Override
     public void onResponse(AppendResponse response) {
+        if (response.getRepliesCount() > 0) {
+            pipeline.getQueue(ContainerAppendQueue.getContainerOfRequest(
+                            response.getReplies(0).getRequestId()))
+                    .sampleLatency();
+        }
         Map<Integer, ErrorDetail> retryableErrors = new HashMap<>();
         for (AppendReply reply : response.getRepliesList()) {
             int containerId = ContainerAppendQueue.getContainerOfRequest(reply.getRequestId());

@@ -59,7 +59,10 @@ public final class ClientConfig {
         return this;
     }
 
-    /** Sets how long an append or a writer's opening waits for others to share its message. The default is 5 ms. */
+    /**
+     * Sets how long an append or a writer's opening waits for others to share its message. The default is 5 ms. Under
+     * continuous load, appends wait for up to a sixth of the acknowledgement latency, and at most four times this value.
+     */
     @CanIgnoreReturnValue
     public ClientConfig setLinger(Duration linger) {
         checkArgument(!linger.isNegative(), "linger %s is negative", linger);

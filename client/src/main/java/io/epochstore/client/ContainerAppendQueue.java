@@ -83,6 +83,13 @@ final class ContainerAppendQueue {
         return false;
     }
 
+    /** Reports the age of the oldest append in flight to the pacer. Call it when a reply arrives. */
+    void sampleLatency() {
+        if (!inFlight.isEmpty()) {
+            pipeline.getPacer().recordLatency(System.nanoTime() - inFlight.element().enqueueNanos);
+        }
+    }
+
     void onReply(AppendReply reply) {
         long serial = reply.getRequestId() >>> CONTAINER_ID_BITS;
         if (serial < firstInFlightSerial) {

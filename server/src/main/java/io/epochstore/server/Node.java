@@ -71,7 +71,7 @@ public final class Node implements AutoCloseable {
         var peerService = new PeerService(host, coordinator, scheduler);
         var routingService = new RoutingService(clusterId, coordinator, routingTable);
         this.services = List.of(
-                new SegmentService(router, containers.getAppendBudget(), eventLoops, scheduler),
+                new SegmentService(router, containers.getAppendBudget(), allocator, eventLoops, scheduler),
                 new AdminService(clusterId, context, host, router),
                 routingService,
                 peerService);

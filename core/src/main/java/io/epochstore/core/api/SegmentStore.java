@@ -50,7 +50,7 @@ public interface SegmentStore {
     /**
      * Applies each append exactly once and returns the offsets in request order; a retry returns the original offset.
      * The whole batch may fail with {@code OVERLOADED}, {@code NOT_OWNER} or {@code OUTCOME_UNKNOWN}. The container
-     * verifies the checksums and charges the payloads to {@link ContainerFactory#getAppendBudget()}.
+     * verifies the checksums and charges the payloads to {@link ContainerFactory#getAppendBudget()}. It holds them for as long as the store is unavailable, so they must not be slices of a larger buffer.
      *
      * @param releasePayloads run exactly once, on any thread, as soon as the payloads are no longer needed
      */

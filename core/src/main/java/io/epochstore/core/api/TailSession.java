@@ -9,6 +9,12 @@ public interface TailSession extends AutoCloseable {
      */
     void subscribe(long subscriptionId, long segmentId, long offset);
 
+    /**
+     * Suspends a subscription whenever its next byte is at or above {@code limitOffset}. It keeps its read-ahead for a short
+     * time. A new subscription has no limit. An unknown id is ignored.
+     */
+    void setLimit(long subscriptionId, long limitOffset);
+
     /** Ends a subscription without an event. An unknown id is ignored. */
     void unsubscribe(long subscriptionId);
 

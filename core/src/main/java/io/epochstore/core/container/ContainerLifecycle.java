@@ -161,9 +161,6 @@ final class ContainerLifecycle {
     }
 
     private void dispatchCommand(Command<?> command) {
-        if (phase != Phase.SERVING) {
-            command.detachPayloads(node.allocator());
-        }
         dispatch(new Request(current -> current.submitCommand(command), command::fail));
     }
 

@@ -15,6 +15,11 @@ record ContainerTailSession(ContainerLifecycle lifecycle, TailSubscriber subscri
     }
 
     @Override
+    public void setLimit(long subscriptionId, long limitOffset) {
+        updateSubscriptions(tails -> tails.setLimit(subscriber, subscriptionId, limitOffset));
+    }
+
+    @Override
     public void unsubscribe(long subscriptionId) {
         updateSubscriptions(tails -> tails.unsubscribe(subscriber, subscriptionId));
     }

@@ -1,7 +1,5 @@
 package io.epochstore.core.segment;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
@@ -10,7 +8,6 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.layout.Checksums;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +21,6 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
     private final List<RowCache.Entry<Long, SegmentState>> segments;
     private final List<RowCache.Entry<WriterKey, WriterState>> writers;
     private @Nullable Runnable payloadReleaser;
-    private boolean detached;
 
     public AppendCommand(List<Append> appends, Runnable payloadReleaser) {
         this.appends = new ArrayList<>(appends);
@@ -104,25 +100,6 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
         } catch (ContainerException rejection) {
             return toFailure(rejection);
         }
-    }
-
-    @Override
-    public void detachPayloads(ByteBufAllocator allocator) {
-        if (detached) {
-            return;
-        }
-        detached = true;
-        int sizeBytes = appends.stream()
-                .mapToInt(append -> append.payload().readableBytes())
-                .sum();
-        ByteBuf copy = allocator.buffer(sizeBytes, sizeBytes);
-        appends.replaceAll(append -> {
-            ByteBuf payload = append.payload();
-            copy.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
-            return append.withPayload(copy.readSlice(payload.readableBytes()));
-        });
-        requireNonNull(payloadReleaser).run();
-        payloadReleaser = copy::release;
     }
 
     @Override

@@ -7,7 +7,6 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.Outcome;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -60,12 +59,6 @@ public abstract sealed class Command<T> permits AppendCommand, OpenWritersComman
         releaseResources();
         future.completeExceptionally(failure);
     }
-
-    /**
-     * Moves borrowed payloads to a buffer of this command. Call it before a wait that depends on the store: a request's
-     * memory may be on the heap, and is shared with other containers, so the budget does not bound it. Idempotent.
-     */
-    public void detachPayloads(ByteBufAllocator allocator) {}
 
     /** Checks what needs no state, and returns an upper bound on the charge of the command's operations. */
     abstract long validate();

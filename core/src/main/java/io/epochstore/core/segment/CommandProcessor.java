@@ -54,9 +54,7 @@ public final class CommandProcessor {
     /** Queues an admitted command. Call {@link #processQueue()} after the last of a series. */
     public void enqueue(Command<?> command) {
         checkState(!stopped, "epoch %s accepts no more commands", context.epoch());
-        if (log.isBlocked() || runningLoadCount > 0) {
-            command.detachPayloads(context.allocator());
-        }
+
         long serial = nextSerial++;
         queue.addLast(command);
         boolean loadPlanned = machine.hasUnloadedRows();

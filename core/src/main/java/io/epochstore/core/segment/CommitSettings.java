@@ -8,7 +8,7 @@ import java.time.Duration;
 /**
  * The thresholds of the mutation path.
  *
- * @param interval the minimum time between log chunks below {@code targetChunkBytes}; it trades latency for PUTs
+ * @param interval the period of log chunks below {@code targetChunkBytes}; it trades latency for PUTs
  * @param targetChunkBytes the size at which a log chunk is written without waiting for the interval
  * @param maxChunkBytes the size at which a log chunk that waits for a slot stops accepting requests
  * @param maxLiveLogChunks the number of log chunks at which writes wait for a checkpoint

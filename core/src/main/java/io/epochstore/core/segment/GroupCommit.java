@@ -46,7 +46,7 @@ final class GroupCommit implements LogWriter.Listener {
     private long nextWriteNanos;
     private long commitTimeMillis;
     private long appliedSerial;
-    private boolean awaitingCheckpoint;
+
     private @Nullable CompletableFuture<Void> drained;
     private volatile long committedOffset;
 
@@ -92,11 +92,6 @@ final class GroupCommit implements LogWriter.Listener {
     long getCommittedSerial() {
         Group oldest = inFlight.isEmpty() ? open : inFlight.getFirst();
         return oldest.commands.isEmpty() ? appliedSerial : oldest.firstSerial - 1;
-    }
-
-    /** Returns whether the open chunk cannot be written before a commit or a checkpoint. */
-    boolean isBlocked() {
-        return awaitingCheckpoint || !writer.hasCapacity();
     }
 
     boolean hasRoom() {
@@ -165,7 +160,6 @@ final class GroupCommit implements LogWriter.Listener {
         if (delayNanos > 0 && open.chargedBytes < settings.targetChunkBytes()) {
             timer.startIfIdle(Duration.ofNanos(delayNanos));
         } else if (isLiveLogFull()) {
-            awaitingCheckpoint = true;
             listener.onLiveLogFull();
         } else {
             writeOpenChunk();
@@ -184,7 +178,9 @@ final class GroupCommit implements LogWriter.Listener {
     private void writeOpenChunk() {
         timer.cancel();
         Clock clock = context.environment().clock();
-        nextWriteNanos = clock.nanoTime() + settings.interval().toNanos();
+        // Deadlines are multiples of the interval, so that all containers of a thread write in one wake-up.
+        long intervalNanos = Math.max(1, settings.interval().toNanos());
+        nextWriteNanos = (Math.floorDiv(clock.nanoTime(), intervalNanos) + 1) * intervalNanos;
         commitTimeMillis = Math.max(commitTimeMillis, commitClock.readTimeMillis());
         writer.write(openBatch, commitTimeMillis);
         inFlight.addLast(takeOpenGroup());
@@ -193,7 +189,6 @@ final class GroupCommit implements LogWriter.Listener {
 
     private Group takeOpenGroup() {
         Group group = open;
-        awaitingCheckpoint = false;
         open = new Group();
         openBatch = new LogBatch();
         return group;

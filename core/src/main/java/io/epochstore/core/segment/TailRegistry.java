@@ -14,6 +14,7 @@ import io.epochstore.core.segment.TailSubscription.CatchUp;
 import io.epochstore.core.segment.TailSubscription.State;
 import io.epochstore.runtime.Futures;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,6 +34,7 @@ import java.util.function.Consumer;
  */
 public final class TailRegistry {
     private static final int MAX_CONCURRENT_STEPS = 64;
+    private static final Duration PAUSED_READ_TIMEOUT = Duration.ofSeconds(2);
 
     private final EpochContext context;
     private final CommittedState state;
@@ -81,14 +83,28 @@ public final class TailRegistry {
         List.copyOf(subscriber.getSubscriptionsById().keySet()).forEach(id -> unsubscribe(subscriber, id));
     }
 
+    public void setLimit(TailSubscriber subscriber, long subscriptionId, long limitOffset) {
+        TailSubscription subscription = subscriber.getSubscriptionsById().get(subscriptionId);
+        if (subscription != null) {
+            subscription.limitOffset = limitOffset;
+            resumeSubscription(subscription);
+            startSteps();
+        }
+    }
+
     public void resume(TailSubscriber subscriber) {
-        for (TailSubscription subscription : subscriber.getSubscriptionsById().values()) {
-            if (subscription.state == State.PAUSED) {
-                subscription.state = State.CATCHING_UP;
-                awaitingStep.add(subscription);
+        subscriber.getSubscriptionsById().values().forEach(this::resumeSubscription);
+        startSteps();
+    }
+
+    private void resumeSubscription(TailSubscription subscription) {
+        if (subscription.state == State.PAUSED && subscription.nextOffset < subscription.limitOffset) {
+            subscription.state = State.CATCHING_UP;
+            awaitingStep.add(subscription);
+            if (subscription.catchUp != null) {
+                subscription.catchUp.pauseTimer().cancel();
             }
         }
-        startSteps();
     }
 
     /** Pushes the chunk that has just committed. Must be called for every commit of the epoch. */
@@ -121,7 +137,7 @@ public final class TailRegistry {
         }
         long offset = subscription.nextOffset;
         if (section.getEndOffset() > offset) {
-            if (!subscription.subscriber.isReady()) {
+            if (!subscription.acceptsData()) {
                 subscription.state = State.PAUSED;
                 return;
             }
@@ -149,7 +165,7 @@ public final class TailRegistry {
             waiting.remove();
             if (subscription.catchUp == null) {
                 startTargetLookup(subscription);
-            } else if (subscription.subscriber.isReady()) {
+            } else if (subscription.acceptsData()) {
                 trackStep(
                         subscription,
                         subscription.catchUp.reader().readNext().thenApply(Optional::orElseThrow),
@@ -157,6 +173,7 @@ public final class TailRegistry {
                         ByteBuf::release);
             } else {
                 subscription.state = State.PAUSED;
+                subscription.catchUp.pauseTimer().startIfIdle(PAUSED_READ_TIMEOUT);
             }
         }
     }
@@ -169,8 +186,11 @@ public final class TailRegistry {
                 subscription,
                 context.getScheduler()
                         .fork("tail-lookup", () -> findTarget(segmentId, offset, subscription.subscriber.getScope())),
-                target -> subscription.catchUp =
-                        new CatchUp(target, includedCommitCount, source.openReader(segmentId, offset, target.length())),
+                target -> subscription.catchUp = new CatchUp(
+                        target,
+                        includedCommitCount,
+                        source.openReader(segmentId, offset, target.length()),
+                        new OneShotTimer(context.executor(), subscription::closeCatchUp)),
                 _ -> {});
     }
 

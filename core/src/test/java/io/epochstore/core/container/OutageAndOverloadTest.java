@@ -4,25 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
-import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.segment.CommitSettings;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An open-loop writer that ignores backpressure, on a store that is down or too slow. */
 class OutageAndOverloadTest {
@@ -66,45 +60,6 @@ class OutageAndOverloadTest {
             assertThat(load.acknowledgedSequence).isBetween(capacityPerMinute * 2 / 3, load.offeredSequence / 2);
             assertThat(countRequests(cluster) - initialRequestCount).isLessThan(20 * 60);
             load.assertBoundedAndDrained(Duration.ofSeconds(200));
-        });
-    }
-
-    /** The key parts block an append in the takeover, a row load, the log window and the live log limit. */
-    @ParameterizedTest
-    @ValueSource(strings = {"/epoch/", "/table/", "E2/log/", "/pack/"})
-    void waitingAppendsReleaseTheirRequests(String blockedKeyPart) {
-        var commit = new CommitSettings(Duration.ZERO, 1, 1 << 20, 40, 1 << 20, 100);
-        TestCluster.runScenario(ContainerConfig.DEFAULT.withCommit(commit), cluster -> {
-            Container first = cluster.openContainer("a");
-            TestCluster.Writer writer = cluster.createSegment(first, "truck");
-            cluster.await(first.checkpointNow());
-            var release = new CompletableFuture<Void>();
-            cluster.store.setFaultInjector(request -> request.key().contains(blockedKeyPart)
-                            && (request.operation() == StoreRequest.Operation.CREATE
-                                    || blockedKeyPart.equals("/table/"))
-                    ? new StoreFault.Hold(release)
-                    : new StoreFault.None());
-            Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
-            CompletableFuture<?> result = second.open(TakeoverHint.NONE);
-            cluster.sleepMillis(5000);
-
-            var releaseCount = new AtomicInteger();
-            for (int sequence = 1; sequence <= 100; sequence++) {
-                Append append = writer.newAppend(sequence, "ab");
-                result = second.append(List.of(append), () -> {
-                    append.payload().setZero(0, 2);
-                    releaseCount.incrementAndGet();
-                });
-                cluster.sleepMillis(TICK_MILLIS);
-            }
-
-            // The append that starts a row load or finds the live log full keeps its request.
-            assertThat(releaseCount).hasValueBetween(99, 100);
-            assertThat(result).isNotDone();
-            release.complete(null);
-            cluster.await(result);
-            assertThat(releaseCount).hasValue(100);
-            assertThat(cluster.readAll(second, writer)).isEqualTo("ab".repeat(100));
         });
     }
 

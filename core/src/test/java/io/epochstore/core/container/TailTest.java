@@ -10,6 +10,7 @@ import io.epochstore.core.api.TailListener;
 import io.epochstore.core.api.TailSession;
 import io.epochstore.core.checkpoint.CheckpointSettings;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.simulator.StoreFault;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -17,8 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TailTest {
     /** Records subscriptions that start at offset 0, and checks that their bytes are contiguous. */
@@ -107,6 +111,36 @@ class TailTest {
                     assertThat(listener.finalEvents)
                             .containsExactly(new TailEvent.EndOfSegment(1, expected.length() + 4L));
                 });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, false", "60000, true"})
+    void subscriptionAtItsLimitKeepsItsReadAheadOnlyDuringAShortPause(long pauseMillis, boolean expectsNewRead) {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            for (int sequence = 1; sequence <= 2; sequence++) {
+                cluster.append(container, writer.newAppend(sequence, "part" + sequence));
+                cluster.await(container.checkpointNow());
+            }
+            var listener = new RecordingListener();
+            TailSession session = container.openTailSession(listener);
+            session.subscribe(1, writer.segmentId(), 0);
+            session.setLimit(1, 1);
+            cluster.sleepMillis(pauseMillis);
+            assertThat(listener.textById).containsEntry(1L, "part1");
+
+            var packRead = new AtomicBoolean();
+            cluster.store.setFaultInjector(request -> {
+                packRead.compareAndSet(false, request.key().contains("/pack/"));
+                return new StoreFault.None();
+            });
+            session.setLimit(1, 6);
+            cluster.sleepMillis(1000);
+
+            assertThat(listener.textById).containsEntry(1L, "part1part2");
+            assertThat(packRead.get()).isEqualTo(expectsNewRead);
+        });
     }
 
     @Test

@@ -10,16 +10,17 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendReply;
-import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.runtime.Futures;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -29,9 +30,10 @@ import java.util.function.IntFunction;
  * One {@code Append} stream. It reads the next request only while the node's append budget is available and the client
  * reads its replies, so HTTP/2 flow control slows the writers. It never waits for one container.
  */
-final class AppendCall implements StreamObserver<AppendRequest> {
+final class AppendCall implements StreamObserver<ReceivedAppends> {
     private final RequestRouter router;
     private final MemoryBudget appendBudget;
+    private final ByteBufAllocator allocator;
     private final PausedStreams pausedStreams;
     private final Executor flushExecutor;
     private final ResponseStream<AppendResponse> responses;
@@ -48,11 +50,13 @@ final class AppendCall implements StreamObserver<AppendRequest> {
     AppendCall(
             RequestRouter router,
             MemoryBudget appendBudget,
+            ByteBufAllocator allocator,
             PausedStreams pausedStreams,
             Executor flushExecutor,
             StreamObserver<AppendResponse> observer) {
         this.router = router;
         this.appendBudget = appendBudget;
+        this.allocator = allocator;
         this.pausedStreams = pausedStreams;
         this.flushExecutor = flushExecutor;
         this.responses = new ResponseStream<>(observer, Calls.CONTROL_BUFFER_BYTES);
@@ -61,25 +65,17 @@ final class AppendCall implements StreamObserver<AppendRequest> {
     }
 
     @Override
-    public void onNext(AppendRequest request) {
-        Status status = validateFraming(request);
-        if (!status.isOk()) {
-            responses.finishCall(status);
-            return;
-        }
-        synchronized (this) {
-            unansweredCount += request.getAppendsCount();
-        }
-        ByteBuf payload = Payloads.toByteBuf(request.getPayload());
-        try {
-            Map<Integer, ContainerBatch> batches = new HashMap<>();
-            for (AppendHeader header : request.getAppendsList()) {
-                batches.computeIfAbsent(getContainerOfSegment(header.getSegmentId()), ContainerBatch::new)
-                        .addAppend(header, payload.readSlice(header.getLength()));
+    public void onNext(ReceivedAppends request) {
+        try (request) {
+            Status status = request.validateFraming();
+            if (!status.isOk()) {
+                responses.finishCall(status);
+                return;
             }
-            batches.values().forEach(batch -> submitBatch(batch, payload));
-        } finally {
-            payload.release();
+            synchronized (this) {
+                unansweredCount += request.getHeaders().size();
+            }
+            submitAppends(request);
         }
         if (readCondition.isDone()) {
             readCondition = responses.whenReady().thenCompose(_ -> appendBudget.whenAvailable());
@@ -108,25 +104,35 @@ final class AppendCall implements StreamObserver<AppendRequest> {
         }
     }
 
-    private static Status validateFraming(AppendRequest request) {
-        long totalLength = 0;
-        for (AppendHeader header : request.getAppendsList()) {
-            totalLength += Integer.toUnsignedLong(header.getLength());
+    /**
+     * Copies each container's payloads to a buffer of their own. A container that waits for the store then holds only the
+     * memory that it has charged, where a slice would keep whole socket buffers and other containers' payloads.
+     */
+    private void submitAppends(ReceivedAppends request) {
+        IntObjectMap<ContainerBatch> batches = new IntObjectHashMap<>();
+        for (AppendHeader header : request.getHeaders()) {
+            batches.computeIfAbsent(getContainerOfSegment(header.getSegmentId()), ContainerBatch::new).payloadBytes +=
+                    header.getLength();
         }
-        int payloadSize = request.getPayload().size();
-        return totalLength == payloadSize
-                ? Calls.validateBatchSize(request.getAppendsCount())
-                : Status.INVALID_ARGUMENT.withDescription(
-                        "the append lengths total " + totalLength + " bytes, but the payload has " + payloadSize);
+        try {
+            batches.values()
+                    .forEach(batch -> batch.payloads = allocator.buffer(batch.payloadBytes, batch.payloadBytes));
+            for (AppendHeader header : request.getHeaders()) {
+                batches.get(getContainerOfSegment(header.getSegmentId())).readAppend(header, request);
+            }
+            batches.values().forEach(this::submitBatch);
+        } finally {
+            batches.values().forEach(batch -> batch.payloads.release());
+        }
     }
 
-    private void submitBatch(ContainerBatch batch, ByteBuf payload) {
+    private void submitBatch(ContainerBatch batch) {
         // The callbacks live until the commit, so they must not reference the batch and its payloads.
         int containerId = batch.containerId;
         ImmutableLongArray requestIds = batch.requestIds.build();
         router.dispatchRequest(
                 containerId,
-                container -> container.append(batch.appends, payload.retain()::release),
+                container -> container.append(batch.appends, batch.payloads.retain()::release),
                 outcomes -> addReplies(requestIds, index -> toReply(containerId, outcomes.get(index))),
                 error -> addReplies(requestIds, _ -> AppendReply.newBuilder().setError(error)));
     }
@@ -169,12 +175,15 @@ final class AppendCall implements StreamObserver<AppendRequest> {
         private final int containerId;
         private final List<Append> appends = new ArrayList<>();
         private final ImmutableLongArray.Builder requestIds = ImmutableLongArray.builder();
+        private int payloadBytes;
+        private ByteBuf payloads = Unpooled.EMPTY_BUFFER;
 
         ContainerBatch(int containerId) {
             this.containerId = containerId;
         }
 
-        void addAppend(AppendHeader header, ByteBuf payload) {
+        void readAppend(AppendHeader header, ReceivedAppends request) {
+            request.readPayload(payloads, header.getLength());
             requestIds.add(header.getRequestId());
             appends.add(new Append(
                     header.getSegmentId(),
@@ -184,7 +193,7 @@ final class AppendCall implements StreamObserver<AppendRequest> {
                     header.getAcknowledgedSequence(),
                     toExpectedOffset(header),
                     header.getCrc32C(),
-                    payload));
+                    payloads.readSlice(header.getLength())));
         }
 
         /** A negative offset from the client must be refused, and not be mistaken for {@link Append#ANY_OFFSET}. */

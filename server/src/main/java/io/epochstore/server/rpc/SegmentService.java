@@ -34,29 +34,64 @@ import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.TruncateSegmentRequest;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
+import io.grpc.BindableService;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
+import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The data API. Containers validate the arguments; this class checks the limits that only the protocol has. */
-public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplBase {
+public final class SegmentService implements SegmentServiceGrpc.AsyncService, BindableService {
+
     private static final long SUBSCRIPTION_SEND_BYTES = 64 << 20;
 
     private final RequestRouter router;
     private final MemoryBudget appendBudget;
+    private final ByteBufAllocator allocator;
     private final EventLoops eventLoops;
     private final RangeReadHandler rangeReads;
     private final PausedStreams pausedAppendStreams = new PausedStreams();
     private final MemoryBudget subscriptionSendBudget = new MemoryBudget(SUBSCRIPTION_SEND_BYTES);
 
-    public SegmentService(RequestRouter router, MemoryBudget appendBudget, EventLoops eventLoops, Scheduler scheduler) {
+    public SegmentService(
+            RequestRouter router,
+            MemoryBudget appendBudget,
+            ByteBufAllocator allocator,
+            EventLoops eventLoops,
+            Scheduler scheduler) {
         this.router = router;
         this.appendBudget = appendBudget;
+        this.allocator = allocator;
         this.eventLoops = eventLoops;
         this.rangeReads = new RangeReadHandler(scheduler);
+    }
+
+    /** Binds the generated methods, except that append requests are parsed as {@link ReceivedAppends}. */
+    @Override
+    public ServerServiceDefinition bindService() {
+        ServerServiceDefinition generated = SegmentServiceGrpc.bindService(this);
+        MethodDescriptor<AppendRequest, AppendResponse> append = SegmentServiceGrpc.getAppendMethod();
+        List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>(generated.getMethods());
+        methods.remove(generated.getMethod(append.getFullMethodName()));
+        methods.add(ServerMethodDefinition.create(
+                append.toBuilder(ReceivedAppends.MARSHALLER, append.getResponseMarshaller())
+                        .build(),
+                ServerCalls.asyncBidiStreamingCall(this::startAppendCall)));
+        ServiceDescriptor.Builder descriptor = ServiceDescriptor.newBuilder(SegmentServiceGrpc.SERVICE_NAME)
+                .setSchemaDescriptor(generated.getServiceDescriptor().getSchemaDescriptor());
+        methods.forEach(method -> descriptor.addMethod(method.getMethodDescriptor()));
+        ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(descriptor.build());
+        methods.forEach(service::addMethod);
+        return service.build();
     }
 
     @Override
@@ -161,11 +196,11 @@ public final class SegmentService extends SegmentServiceGrpc.SegmentServiceImplB
         }
     }
 
-    @Override
-    public StreamObserver<AppendRequest> append(StreamObserver<AppendResponse> responses) {
+    private StreamObserver<ReceivedAppends> startAppendCall(StreamObserver<AppendResponse> responses) {
         return new AppendCall(
                 router.restrictToCaller(),
                 appendBudget,
+                allocator,
                 pausedAppendStreams,
                 eventLoops::executeAfterCurrentTask,
                 responses);

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * One {@code Subscribe} stream, with one {@link TailSession} for each container. Thread-safe.
  *
  * <p>Nothing is queued for a slow client. While the stream is not ready, its sessions fall behind. A subscription that
- * reaches its limit is detached from its session, and is attached again at the same offset when the limit rises. The same
+ * passes its limit within one event is detached from its session, and is attached again at the same offset when the limit rises. The same
  * applies while the node's budget for unsent data is exhausted.
  */
 final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListener {
@@ -188,6 +188,10 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
         Subscription subscription = subscriptions.get(limit.getSubscriptionId());
         if (subscription != null) {
             subscription.limitOffset = Math.max(subscription.limitOffset, limit.getLimitOffset());
+            Attachment attachment = attachments.get(subscription.attachmentId);
+            if (attachment != null) {
+                attachment.session().setLimit(subscription.attachmentId, subscription.limitOffset);
+            }
             reattachSubscription(subscription);
         }
     }
@@ -223,6 +227,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
             subscription.attachmentId = ++lastAttachmentId;
             attachments.put(subscription.attachmentId, new Attachment(subscription, session));
             session.subscribe(subscription.attachmentId, subscription.segmentId, subscription.nextOffset);
+            session.setLimit(subscription.attachmentId, subscription.limitOffset);
         } catch (RequestException failure) {
             failSubscription(subscription, router.toError(subscription.containerId, failure));
         }
