@@ -83,7 +83,8 @@ public final class BackpressureScenario implements AutoCloseable {
             throws InterruptedException {
         try (var scenario = new BackpressureScenario(directory, 1, 1, progress)) {
             scenario.openWriters(duration);
-            scenario.offerLoad("baseline", NOMINAL_NODE_BYTES_PER_SECOND, BASELINE_DURATION);
+            // The JIT compiler shares the core, so a calibration without a warm-up underestimates the capacity.
+            scenario.offerLoad("warm-up", SATURATING_BYTES_PER_SECOND, BASELINE_DURATION.multipliedBy(2));
             double capacity = scenario.offerLoad("calibration", SATURATING_BYTES_PER_SECOND, BASELINE_DURATION);
             scenario.offerLoad("overload", 3 * capacity, duration);
             scenario.drainBacklog();

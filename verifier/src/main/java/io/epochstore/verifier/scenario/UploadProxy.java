@@ -17,6 +17,7 @@ import java.net.SocketException;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -45,6 +46,7 @@ final class UploadProxy implements AutoCloseable {
     private final Map<String, String> nodeIdByStalledKind = new ConcurrentHashMap<>();
     private final List<Upload> uploads = new CopyOnWriteArrayList<>();
     private final CountDownLatch release = new CountDownLatch(1);
+    private final Set<String> nodeIdsWithoutEpochRecords = ConcurrentHashMap.newKeySet();
 
     /** A stalled PUT, with the HTTP status that the store gives it after its release. */
     record Upload(String kind, String key, CompletableFuture<Integer> status) {}
@@ -61,6 +63,15 @@ final class UploadProxy implements AutoCloseable {
     /** Stalls the later PUTs of {@code nodeId} whose key has the path component {@code kind}. */
     void stallUploads(String nodeId, String kind) {
         nodeIdByStalledKind.put(kind, nodeId);
+    }
+
+    /** Makes the requests of {@code nodeId} for epoch records fail with a closed connection. */
+    void blockEpochRecords(String nodeId) {
+        nodeIdsWithoutEpochRecords.add(nodeId);
+    }
+
+    void unblockEpochRecords() {
+        nodeIdsWithoutEpochRecords.clear();
     }
 
     List<Upload> getStalledUploads() {
@@ -95,13 +106,17 @@ final class UploadProxy implements AutoCloseable {
             String head = readHead(input)
                     .replaceAll("(?im)^connection:.*\r\n", "")
                     .replace("\r\n\r\n", "\r\nConnection: close\r\n\r\n");
+            if (head.contains("/epoch/")
+                    && nodeIdsWithoutEpochRecords.stream().anyMatch(nodeId -> isSentBy(head, nodeId))) {
+                return;
+            }
             Matcher length = CONTENT_LENGTH.matcher(head);
             byte[] body = new byte[length.find() ? Integer.parseInt(length.group(1)) : 0];
             ByteStreams.readFully(input, body);
             byte[] request = Bytes.concat(head.getBytes(ISO_8859_1), body);
             Matcher put = PUT_KEY.matcher(head);
             String stalledNodeId = put.find() ? nodeIdByStalledKind.get(put.group(2)) : null;
-            byte[] response = stalledNodeId != null && head.contains("app/" + stalledNodeId)
+            byte[] response = stalledNodeId != null && isSentBy(head, stalledNodeId)
                     ? sendStalled(
                             request, body.length / 2, new Upload(put.group(2), put.group(1), new CompletableFuture<>()))
                     : sendRequest(request);
@@ -143,6 +158,10 @@ final class UploadProxy implements AutoCloseable {
             // A store may answer and reset the connection before it has read the body.
         }
         return response.toByteArray();
+    }
+
+    private static boolean isSentBy(String head, String nodeId) {
+        return head.contains("app/" + nodeId);
     }
 
     /** Returns 0 if {@code response} has no status. */

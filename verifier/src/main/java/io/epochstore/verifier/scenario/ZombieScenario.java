@@ -37,6 +37,7 @@ public final class ZombieScenario {
     private static final int CONTAINER_ID = 0;
     private static final int SEGMENT_COUNT = 6;
     private static final Duration MIN_PAUSE = Duration.ofSeconds(30);
+    private static final Duration ISOLATION_AFTER_PAUSE = Duration.ofSeconds(10);
     /** A checkpoint writes no segment chunk for a shorter segment, so such a chunk comes from compaction. */
     private static final long CHECKPOINT_SEGMENT_CHUNK_BYTES = 8_000_000;
 
@@ -102,6 +103,9 @@ public final class ZombieScenario {
         stallUploads(zombie);
         zombie.pause();
         long startMicros = history.getTimeMicros();
+        // The owner must be stopped by the seal itself, not by an earlier message that it has a successor.
+        zombie.isolateFromPeers();
+        proxy.blockEpochRecords(zombie.getId());
         Stopwatch pause = Stopwatch.createStarted();
         try {
             moveContainerTwice(zombie);
@@ -118,6 +122,9 @@ public final class ZombieScenario {
             zombie.resume();
         }
         progress.accept("resumed %s after %s".formatted(zombie.getId(), pause));
+        Thread.sleep(ISOLATION_AFTER_PAUSE);
+        proxy.unblockEpochRecords();
+        zombie.reconnectToPeers();
         awaitDeletion(awaitCreatedKeys());
     }
 
@@ -155,9 +162,13 @@ public final class ZombieScenario {
         client.getAdmin().collectContainer(CONTAINER_ID).get();
         List<LocalNode> targets = new ArrayList<>(cluster.processes.getNodes());
         targets.removeAll(List.of(zombie, findOwner()));
-        client.getAdmin()
-                .moveContainer(CONTAINER_ID, targets.getFirst().getId())
-                .get();
+        // A move is refused while the controller suspects its target.
+        awaitStep(
+                "the second move",
+                () -> client.getAdmin()
+                        .moveContainer(CONTAINER_ID, targets.getFirst().getId())
+                        .handle((_, failure) -> failure == null)
+                        .join());
         client.getAdmin().collectContainer(CONTAINER_ID).get();
     }
 
