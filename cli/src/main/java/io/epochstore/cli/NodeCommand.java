@@ -11,6 +11,7 @@ import io.epochstore.cli.config.SettingsLoader;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.s3.BucketFinding;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
@@ -111,6 +112,11 @@ final class NodeCommand implements Callable<Integer> {
             description = "Concurrent calls on one connection.")
     private int maxStreamsPerConnection = ListenerLimits.DEFAULT.maxStreamsPerConnection();
 
+    @Option(
+            names = "--accept-unsafe-bucket",
+            description = "Start although a lifecycle rule or replication can lose data.")
+    private boolean unsafeBucketAccepted;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         var settings = new SettingsLoader(command);
@@ -161,12 +167,20 @@ final class NodeCommand implements Callable<Integer> {
                 containers.createConfig());
     }
 
-    private static ClusterRecord verifyStore(S3Stores stores, Environment environment) {
+    private ClusterRecord verifyStore(S3Stores stores, Environment environment) {
         List<RetryingObjectStore> buckets = stores.getBuckets().stream()
                 .map(bucket -> new RetryingObjectStore(bucket, environment, RetryPolicy.BOUNDED))
                 .toList();
         ClusterRecord.verifyCreateIfAbsent(buckets);
-        return ClusterRecord.load(buckets);
+        ClusterRecord cluster = ClusterRecord.load(buckets);
+        for (BucketFinding finding : stores.inspectBuckets(ClusterRecord.KEY)) {
+            checkArgument(
+                    !finding.unsafe() || unsafeBucketAccepted,
+                    "%s; change the bucket, or pass --accept-unsafe-bucket",
+                    finding.message());
+            LoggerFactory.getLogger(NodeCommand.class).warn("{}", finding.message());
+        }
+        return cluster;
     }
 
     private static @Nullable HostAndPort parseAddress(@Nullable String text) {

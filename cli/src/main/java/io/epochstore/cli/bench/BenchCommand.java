@@ -62,6 +62,9 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Writes a time series of backlogs and memory as CSV.")
     private @Nullable Path seriesFile;
 
+    @Option(names = "--tls", description = "Uses TLS and authentication for the nodes, ZooKeeper and the emulator.")
+    private boolean tls;
+
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         Workload workload = workloadOptions.parseWorkload();
@@ -70,6 +73,9 @@ public final class BenchCommand implements Callable<Integer> {
             LocalBenchmark benchmark = new LocalBenchmark(workload, directory.getPath(), new ProgressPrinter(errors));
             if (seriesFile != null) {
                 benchmark.setSeriesFile(seriesFile);
+            }
+            if (tls) {
+                benchmark.enableTls();
             }
             Report report = storeUri == null ? benchmark.runOnEmulator() : benchmark.runOnStore(storeUri);
             directory.recordResult(report);

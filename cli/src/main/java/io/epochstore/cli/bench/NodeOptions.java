@@ -1,7 +1,10 @@
 package io.epochstore.cli.bench;
 
+import io.epochstore.cli.config.CredentialOptions;
 import io.epochstore.harness.benchmark.DistributedBenchmark;
+import io.epochstore.harness.cluster.ClusterEndpoint;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -19,8 +22,12 @@ final class NodeOptions {
             description = "Any nodes of the cluster.")
     private List<String> addresses;
 
+    @Mixin
+    private CredentialOptions credentials;
+
     DistributedBenchmark createBenchmark() {
         return new DistributedBenchmark(
-                addresses, new ProgressPrinter(command.commandLine().getErr()));
+                new ClusterEndpoint(addresses, credentials.loadCredentials()),
+                new ProgressPrinter(command.commandLine().getErr()));
     }
 }

@@ -7,6 +7,7 @@ import io.epochstore.harness.admin.GarbageMeter;
 import io.epochstore.harness.admin.GarbageSummary;
 import io.epochstore.harness.admin.Settler;
 import io.epochstore.harness.admin.Takeover;
+import io.epochstore.harness.cluster.ClusterEndpoint;
 import io.epochstore.harness.cluster.LocalCluster;
 import io.epochstore.harness.fault.FaultContext;
 import io.epochstore.harness.fault.FaultDriver;
@@ -45,7 +46,7 @@ final class ClusterRun implements AutoCloseable {
     /** Blocks until the cluster serves every container. {@code cluster} is empty if it runs on other machines. */
     ClusterRun(
             Workload workload,
-            List<String> nodeAddresses,
+            ClusterEndpoint endpoint,
             Emulators emulators,
             Optional<LocalCluster> cluster,
             BenchmarkListener listener)
@@ -55,7 +56,7 @@ final class ClusterRun implements AutoCloseable {
         this.cluster = cluster;
         this.listener = listener;
         emulators.setProfile(LatencyProfile.parse(workload.storeProfile()));
-        client = EpochstoreClient.connect(LoadGenerator.createClientConfig(workload, nodeAddresses));
+        client = EpochstoreClient.connect(LoadGenerator.createClientConfig(workload, endpoint));
         workload.checkContainerCount(client.getContainerCount());
         monitor = new ClusterMonitor(client.getAdmin(), workload.nodes(), this::onTakeover, violations);
         settler = new Settler(client, monitor);

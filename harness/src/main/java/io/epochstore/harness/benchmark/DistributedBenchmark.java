@@ -3,6 +3,7 @@ package io.epochstore.harness.benchmark;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.harness.benchmark.BenchmarkListener.Phase;
+import io.epochstore.harness.cluster.ClusterEndpoint;
 import io.epochstore.harness.history.History;
 import io.epochstore.harness.load.LoadGenerator;
 import io.epochstore.harness.report.ClusterResult;
@@ -45,11 +46,11 @@ public final class DistributedBenchmark {
     /** The time that the generators get to finish their last appends before settling starts. */
     private static final double DRAIN_SECONDS = 5;
 
-    private final List<String> nodeAddresses;
+    private final ClusterEndpoint endpoint;
     private final BenchmarkListener listener;
 
-    public DistributedBenchmark(List<String> nodeAddresses, BenchmarkListener listener) {
-        this.nodeAddresses = nodeAddresses;
+    public DistributedBenchmark(ClusterEndpoint endpoint, BenchmarkListener listener) {
+        this.endpoint = endpoint;
         this.listener = listener;
     }
 
@@ -58,7 +59,7 @@ public final class DistributedBenchmark {
             throws InterruptedException, ExecutionException {
         checkHistory(schedule.workload(), history);
         try (LoadGenerator generator =
-                        new LoadGenerator(schedule.workload(), shard, nodeAddresses, HistoryBytes.of(history));
+                        new LoadGenerator(schedule.workload(), shard, endpoint, HistoryBytes.of(history));
                 var _ = new ProgressReporter(generator, schedule.computeWindow(), listener)) {
             checkNotStarted(schedule.computeWarmup(), "choose a later start time");
             listener.onPhase(Phase.PREPARE);
@@ -79,8 +80,7 @@ public final class DistributedBenchmark {
         }
         checkNotStarted(schedule.computeWarmup(), "choose a later start time");
         try (Emulators emulators = new Emulators(emulatorEndpoints);
-                ClusterRun run =
-                        new ClusterRun(schedule.workload(), nodeAddresses, emulators, Optional.empty(), listener)) {
+                ClusterRun run = new ClusterRun(schedule.workload(), endpoint, emulators, Optional.empty(), listener)) {
             if (schedule.workload().historyChunksPerContainer() > 0) {
                 emulators.loadVirtualObjects();
             }
@@ -102,7 +102,7 @@ public final class DistributedBenchmark {
                 "the trace and the cluster result belong to different runs");
         try (BenchmarkStore store = new BenchmarkStore(storeUri)) {
             ShardCheck check = new ShardCheck(trace, cluster, store, listener);
-            check.readBack(nodeAddresses, history);
+            check.readBack(endpoint, history);
             return check.computeResult();
         }
     }

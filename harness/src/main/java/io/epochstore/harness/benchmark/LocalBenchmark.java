@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import com.sun.management.OperatingSystemMXBean;
 import io.epochstore.emulator.control.LatencyProfile;
 import io.epochstore.harness.benchmark.BenchmarkListener.Phase;
+import io.epochstore.harness.cluster.ClusterCredentials;
+import io.epochstore.harness.cluster.ClusterEndpoint;
 import io.epochstore.harness.cluster.ClusterSpec;
 import io.epochstore.harness.cluster.LocalCluster;
 import io.epochstore.harness.cluster.StoreSpec;
@@ -28,7 +30,6 @@ import io.epochstore.harness.workload.WorkloadException;
 import io.epochstore.objectstore.s3.StoreUri;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -51,6 +52,7 @@ public final class LocalBenchmark {
     private final Workload workload;
     private final Path directory;
     private final BenchmarkListener listener;
+    private Optional<ClusterCredentials> credentials = Optional.empty();
     private @Nullable Path seriesFile;
 
     /** Creates a benchmark whose processes keep their logs and ZooKeeper's data in {@code directory}. */
@@ -70,10 +72,19 @@ public final class LocalBenchmark {
         seriesFile = Files.writeString(file, "");
     }
 
+    /** Makes the nodes, ZooKeeper and the emulator require TLS and authentication. */
+    public void enableTls() throws IOException {
+        credentials = Optional.of(new ClusterCredentials(directory, workload.nodes()));
+    }
+
     /** Runs on an emulator that holds its objects in memory. Sets this JVM's AWS credentials to the emulator's. */
     public Report runOnEmulator() throws IOException, InterruptedException, ExecutionException {
         System.setProperty("aws.accessKeyId", LocalCluster.EMULATOR_CREDENTIAL);
         System.setProperty("aws.secretAccessKey", LocalCluster.EMULATOR_CREDENTIAL);
+        credentials.ifPresent(tls -> {
+            System.setProperty("aws.sessionToken", tls.getEmulatorToken());
+            tls.getTrustProperties().forEach(System::setProperty);
+        });
         return runOnCluster(new StoreSpec.Emulated(LatencyProfile.NONE.toString(), false, estimateStoredMb()));
     }
 
@@ -114,10 +125,9 @@ public final class LocalBenchmark {
                 !workload.findFaults(FaultType.ISOLATE_FROM_PEERS).isEmpty();
         ClusterSpec spec = new ClusterSpec(
                 directory, storeSpec, workload.nodes(), workload.containers(), 0, workload.nodeCores(), partitionable);
-        try (LocalCluster cluster = LocalCluster.startWithoutNodes(spec);
-                Emulators emulators = new Emulators(
-                        cluster.getEmulatorAddress().map(address -> URI.create("http://" + address)).stream()
-                                .toList());
+        try (LocalCluster cluster = LocalCluster.startWithoutNodes(spec.withCredentials(credentials));
+                Emulators emulators =
+                        new Emulators(cluster.getEmulatorEndpoint().stream().toList());
                 BenchmarkStore store = new BenchmarkStore(cluster.getStoreUri())) {
             Optional<History> history = preloadHistory(cluster, store, emulators);
             cluster.startNodes();
@@ -144,9 +154,9 @@ public final class LocalBenchmark {
     private Measurement runLoad(
             LocalCluster cluster, BenchmarkStore store, Emulators emulators, Optional<History> history)
             throws InterruptedException, ExecutionException {
-        List<String> addresses = cluster.getNodeAddresses();
-        try (ClusterRun clusterRun = new ClusterRun(workload, addresses, emulators, Optional.of(cluster), listener);
-                LoadGenerator generator = new LoadGenerator(workload, Shard.ALL, addresses, HistoryBytes.of(history))) {
+        ClusterEndpoint endpoint = cluster.getEndpoint();
+        try (ClusterRun clusterRun = new ClusterRun(workload, endpoint, emulators, Optional.of(cluster), listener);
+                LoadGenerator generator = new LoadGenerator(workload, Shard.ALL, endpoint, HistoryBytes.of(history))) {
             listener.onPhase(Phase.PREPARE);
             generator.prepare();
             listener.onPhase(Phase.WARMUP);
@@ -178,7 +188,7 @@ public final class LocalBenchmark {
         ShardCheck check = new ShardCheck(measurement.trace(), measurement.cluster(), store, listener);
         cluster.getZooKeeper().restartEmpty();
         cluster.startNodes();
-        check.readBack(cluster.getNodeAddresses(), history);
+        check.readBack(cluster.getEndpoint(), history);
         for (String exit : cluster.describeUnexpectedExits()) {
             measurement.trace().violations().add(ViolationKind.UNEXPECTED_EXIT, "%s", exit);
         }

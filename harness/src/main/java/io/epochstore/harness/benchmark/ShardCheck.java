@@ -1,6 +1,7 @@
 package io.epochstore.harness.benchmark;
 
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.harness.cluster.ClusterEndpoint;
 import io.epochstore.harness.history.History;
 import io.epochstore.harness.load.LoadGenerator;
 import io.epochstore.harness.report.ClusterResult;
@@ -11,7 +12,6 @@ import io.epochstore.harness.trace.SegmentTrace;
 import io.epochstore.harness.trace.ShardTrace;
 import io.epochstore.harness.verify.ReadBack;
 import io.epochstore.harness.verify.StoreCheck;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 
@@ -38,11 +38,10 @@ final class ShardCheck {
     }
 
     /** Reads the shard's segments back, and compares their retained ranges with the listing. */
-    void readBack(List<String> nodeAddresses, Optional<History> history)
-            throws InterruptedException, ExecutionException {
+    void readBack(ClusterEndpoint endpoint, Optional<History> history) throws InterruptedException, ExecutionException {
         listener.onPhase(BenchmarkListener.Phase.READ_BACK);
         try (EpochstoreClient client =
-                EpochstoreClient.connect(LoadGenerator.createClientConfig(cluster.workload(), nodeAddresses))) {
+                EpochstoreClient.connect(LoadGenerator.createClientConfig(cluster.workload(), endpoint))) {
             readBackBytes =
                     new ReadBack(client, trace.violations(), cluster.settledMicros()).checkSegments(trace.segments());
         }

@@ -3,6 +3,7 @@ package io.epochstore.harness.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * The configuration of a {@link LocalCluster}.
@@ -12,6 +13,7 @@ import java.nio.file.Path;
  * @param firstNodePort node {@code i} listens on this port plus {@code i}; 0 selects free ports
  * @param nodeCores the number of cores reserved for each node; 0 disables pinning
  * @param partitionable whether ZooKeeper and peer traffic passes through proxies, which isolation requires
+ * @param credentials if present, every listener requires TLS and authentication
  */
 public record ClusterSpec(
         Path directory,
@@ -20,7 +22,8 @@ public record ClusterSpec(
         int containerCount,
         int firstNodePort,
         int nodeCores,
-        boolean partitionable) {
+        boolean partitionable,
+        Optional<ClusterCredentials> credentials) {
     public ClusterSpec {
         checkArgument(nodeCount >= 1, "nodeCount must be at least 1, but is %s", nodeCount);
         checkArgument(containerCount >= 1, "containerCount must be at least 1, but is %s", containerCount);
@@ -32,12 +35,30 @@ public record ClusterSpec(
         checkArgument(nodeCores >= 0, "nodeCores must not be negative, but is %s", nodeCores);
     }
 
+    /** Creates the configuration of a cluster without TLS. */
+    public ClusterSpec(
+            Path directory,
+            StoreSpec store,
+            int nodeCount,
+            int containerCount,
+            int firstNodePort,
+            int nodeCores,
+            boolean partitionable) {
+        this(directory, store, nodeCount, containerCount, firstNodePort, nodeCores, partitionable, Optional.empty());
+    }
+
     /** Returns a configuration with free ports, no pinning and no proxies. */
     public static ClusterSpec of(Path directory, StoreSpec store, int nodeCount, int containerCount) {
         return new ClusterSpec(directory, store, nodeCount, containerCount, 0, 0, false);
     }
 
     public ClusterSpec withFirstNodePort(int port) {
-        return new ClusterSpec(directory, store, nodeCount, containerCount, port, nodeCores, partitionable);
+        return new ClusterSpec(
+                directory, store, nodeCount, containerCount, port, nodeCores, partitionable, credentials);
+    }
+
+    public ClusterSpec withCredentials(Optional<ClusterCredentials> value) {
+        return new ClusterSpec(
+                directory, store, nodeCount, containerCount, firstNodePort, nodeCores, partitionable, value);
     }
 }

@@ -1,5 +1,7 @@
 package io.epochstore.harness.cluster;
 
+import io.grpc.InsecureChannelCredentials;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,11 +38,12 @@ public final class LocalCluster implements AutoCloseable {
         this.spec = spec;
         this.launcher = launcher;
         this.cores = cores;
-        zooKeeper = new LocalZooKeeper(spec.directory().resolve("zookeeper"), this::launchTool);
+        zooKeeper = new LocalZooKeeper(
+                spec.directory().resolve("zookeeper"), arguments -> launchTool(addListenerArguments(arguments)));
         switch (spec.store()) {
             case StoreSpec.Emulated emulated -> {
                 emulator = launchEmulator(emulated);
-                storeUri = "s3://" + BUCKET + "?endpoint=http://" + emulator.awaitReady();
+                storeUri = "s3://" + BUCKET + "?endpoint=" + toEndpoint(emulator.awaitReady());
             }
             case StoreSpec.External external -> {
                 emulator = null;
@@ -77,8 +80,8 @@ public final class LocalCluster implements AutoCloseable {
     /** Like {@link #start}, but the caller can write to the formatted store before it calls {@link #startNodes}. */
     public static LocalCluster startWithoutNodes(ClusterSpec spec) {
         CoreAllocation cores = new CoreAllocation(spec.nodeCount(), spec.nodeCores());
-        ProcessLauncher launcher =
-                new ProcessLauncher(spec.directory().resolve("logs"), spec.store() instanceof StoreSpec.Emulated);
+        ProcessLauncher launcher = new ProcessLauncher(
+                spec.directory().resolve("logs"), spec.store() instanceof StoreSpec.Emulated, spec.credentials());
         try {
             return new LocalCluster(spec, launcher, cores);
         } catch (RuntimeException e) {
@@ -112,6 +115,14 @@ public final class LocalCluster implements AutoCloseable {
         return nodes.stream().map(LocalNode::getAddress).toList();
     }
 
+    public ClusterEndpoint getEndpoint() {
+        return new ClusterEndpoint(
+                getNodeAddresses(),
+                spec.credentials()
+                        .map(ClusterCredentials::loadAdminCredentials)
+                        .orElseGet(InsecureChannelCredentials::create));
+    }
+
     public LocalZooKeeper getZooKeeper() {
         return zooKeeper;
     }
@@ -129,6 +140,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the emulator's {@code host:port}, or empty if the store is external. */
     public Optional<String> getEmulatorAddress() {
         return Optional.ofNullable(emulator).map(ChildProcess::awaitReady);
+    }
+
+    /** Returns the emulator's URL, or empty if the store is external. */
+    public Optional<URI> getEmulatorEndpoint() {
+        return getEmulatorAddress().map(this::toEndpoint);
     }
 
     /** Returns the file from which an in-memory emulator loads a history plan, if the file exists. */
@@ -179,7 +195,20 @@ public final class LocalCluster implements AutoCloseable {
                                 Long.toString(store.preallocatedMb()),
                                 "--history",
                                 getHistoryFile().toString()));
-        return launchTool(arguments);
+        spec.credentials()
+                .ifPresent(tls -> arguments.addAll(
+                        List.of("--token-file", tls.getEmulatorTokenFile().toString())));
+        return launchTool(addListenerArguments(arguments));
+    }
+
+    private List<String> addListenerArguments(List<String> arguments) {
+        List<String> result = new ArrayList<>(arguments);
+        spec.credentials().ifPresent(tls -> result.addAll(tls.getListenerArguments()));
+        return result;
+    }
+
+    private URI toEndpoint(String address) {
+        return URI.create((spec.credentials().isPresent() ? "https://" : "http://") + address);
     }
 
     private ChildProcess launchTool(List<String> arguments) {
@@ -188,6 +217,10 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalNode createNode(int index, Partition partition) {
         String id = "node-" + index;
+        List<String> arguments = addListenerArguments(List.of("node", "--store", nodeStoreUri));
+        spec.credentials()
+                .ifPresent(tls -> arguments.addAll(
+                        List.of("--config", tls.getNodeConfigFile().toString())));
         return new LocalNode(
                 id,
                 spec.firstNodePort() == 0 ? 0 : spec.firstNodePort() + index,
@@ -195,8 +228,7 @@ public final class LocalCluster implements AutoCloseable {
                         id,
                         ProcessLauncher.NODE_OPTIONS,
                         cores.getNodeCores(index),
-                        Stream.concat(Stream.of("node", "--store", nodeStoreUri), options.stream())
-                                .toList()),
+                        Stream.concat(arguments.stream(), options.stream()).toList()),
                 zooKeeper::getAddress,
                 spec.partitionable() ? new NodeProxies(partition, index) : null);
     }

@@ -23,7 +23,11 @@ final class NodeProxies implements AutoCloseable {
 
     NodeProxies(Partition partition, int nodeIndex) {
         this.partition = partition;
-        this.host = InetAddresses.fromInteger(FIRST_NODE_ADDRESS + nodeIndex).getHostAddress();
+        this.host = getNodeHost(nodeIndex);
+    }
+
+    static String getNodeHost(int nodeIndex) {
+        return InetAddresses.fromInteger(FIRST_NODE_ADDRESS + nodeIndex).getHostAddress();
     }
 
     /** Starts the proxies, and returns the command-line arguments that make the node use them. */

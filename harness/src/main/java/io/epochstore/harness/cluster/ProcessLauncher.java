@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Starts {@code epochstore} commands with this JVM's executable and class path. Thread-safe. */
 final class ProcessLauncher implements AutoCloseable {
@@ -21,13 +22,15 @@ final class ProcessLauncher implements AutoCloseable {
     private final Path home = findHome();
     private final Path logDirectory;
     private final boolean emulatorCredentials;
+    private final Optional<ClusterCredentials> emulatorTls;
     private final OrphanReaper reaper = new OrphanReaper();
     private final List<ChildProcess> children = new ArrayList<>();
     private boolean closed;
 
-    ProcessLauncher(Path logDirectory, boolean emulatorCredentials) {
+    ProcessLauncher(Path logDirectory, boolean emulatorCredentials, Optional<ClusterCredentials> credentials) {
         this.logDirectory = logDirectory;
         this.emulatorCredentials = emulatorCredentials;
+        this.emulatorTls = credentials.filter(_ -> emulatorCredentials);
     }
 
     /**
@@ -44,6 +47,8 @@ final class ProcessLauncher implements AutoCloseable {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + home.resolve(optionsFile));
         command.add("-D" + HOME_PROPERTY + "=" + home);
+        emulatorTls.ifPresent(
+                tls -> tls.getTrustProperties().forEach((key, value) -> command.add("-D" + key + "=" + value)));
         command.add(MAIN_CLASS);
         command.addAll(arguments);
 
@@ -71,12 +76,15 @@ final class ProcessLauncher implements AutoCloseable {
     }
 
     private void configureEnvironment(Map<String, String> environment) {
+        // Settings in the environment are meant for the user's own nodes.
+        environment.keySet().removeIf(name -> name.startsWith("EPOCHSTORE_NODE_") || name.equals("EPOCHSTORE_CONFIG"));
         environment.put("CLASSPATH", System.getProperty("java.class.path"));
         environment.putIfAbsent("AWS_EC2_METADATA_DISABLED", "true");
         if (emulatorCredentials) {
             environment.put("AWS_ACCESS_KEY_ID", LocalCluster.EMULATOR_CREDENTIAL);
             environment.put("AWS_SECRET_ACCESS_KEY", LocalCluster.EMULATOR_CREDENTIAL);
             environment.remove("AWS_SESSION_TOKEN");
+            emulatorTls.ifPresent(tls -> environment.put("AWS_SESSION_TOKEN", tls.getEmulatorToken()));
         }
     }
 

@@ -3,6 +3,7 @@ package io.epochstore.harness.load;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.client.ClientConfig;
+import io.epochstore.harness.cluster.ClusterEndpoint;
 import io.epochstore.harness.task.TaskGroup;
 import io.epochstore.harness.task.Tasks;
 import io.epochstore.harness.trace.Interval;
@@ -44,8 +45,8 @@ public final class LoadGenerator implements AutoCloseable {
     private final Queue<ReadSample> catchUpSamples = new ConcurrentLinkedQueue<>();
     private long warmupStartMicros;
 
-    /** Connects to the cluster that has a node at any of {@code nodeAddresses}. */
-    public LoadGenerator(Workload workload, Shard shard, List<String> nodeAddresses, PreloadedBytes preloadedBytes) {
+    /** Connects to the cluster that has a node at any of {@code endpoint}. */
+    public LoadGenerator(Workload workload, Shard shard, ClusterEndpoint endpoint, PreloadedBytes preloadedBytes) {
         checkArgument(
                 shard.count() <= workload.segments(),
                 "%s shards exceed %s segments",
@@ -61,7 +62,7 @@ public final class LoadGenerator implements AutoCloseable {
                 violations,
                 new ProgressMeter(),
                 new LongAccumulator(Math::max, 0));
-        senders = new AppendSenders(context, createClientConfig(workload, nodeAddresses));
+        senders = new AppendSenders(context, createClientConfig(workload, endpoint));
         tailReaders = new TailReaders(violations);
         segments = new SegmentSet(context, senders::getClient, tailReaders);
         randomReaders = new RandomReaders(context, segments);
@@ -69,12 +70,12 @@ public final class LoadGenerator implements AutoCloseable {
     }
 
     /** Returns the default client settings, with a request timeout that outlasts every fault of the workload. */
-    public static ClientConfig createClientConfig(Workload workload, List<String> nodeAddresses) {
+    public static ClientConfig createClientConfig(Workload workload, ClusterEndpoint endpoint) {
         long faultSeconds = workload.faults().stream()
                 .mapToLong(fault -> (long) fault.durationSeconds())
                 .max()
                 .orElse(0);
-        return new ClientConfig(nodeAddresses).setRequestTimeout(DRAIN_TIMEOUT.plusSeconds(faultSeconds));
+        return endpoint.createClientConfig().setRequestTimeout(DRAIN_TIMEOUT.plusSeconds(faultSeconds));
     }
 
     /** Creates the shard's segments, and opens their writers and subscriptions. */

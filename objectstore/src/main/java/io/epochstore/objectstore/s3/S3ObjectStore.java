@@ -137,6 +137,31 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         transport.close();
     }
 
+    StoreUri getUri() {
+        return uri;
+    }
+
+    /** Returns a configuration document of the bucket, or empty if it has none or the store lacks the feature. */
+    Optional<S3Xml> readConfiguration(String subresource, String rootName) {
+        SdkHttpRequest.Builder request = newBucketRequest(SdkHttpMethod.GET).putRawQueryParameter(subresource, "");
+        return call("GET", "?" + subresource, request, Unpooled.EMPTY_BUFFER, response -> switch (response.status()
+                .code()) {
+            case 404, 405, 501 -> Optional.empty();
+            default -> Optional.of(S3Xml.parse(requireSuccess(response).content(), rootName));
+        });
+    }
+
+    /** Returns the role of {@code key} in replication, or empty if it has none. */
+    Optional<String> readReplicationStatus(String key) {
+        return call(
+                "GET",
+                key,
+                newObjectRequest(SdkHttpMethod.GET, key),
+                Unpooled.EMPTY_BUFFER,
+                response ->
+                        Optional.ofNullable(requireSuccess(response).headers().get("x-amz-replication-status")));
+    }
+
     /** Handles status 416, whose response need not state the object's size. */
     private Optional<ObjectContent> readPastEnd(String key, ByteRange range) {
         if (range instanceof ByteRange.Bounded bounded && bounded.offset() > 0) {

@@ -64,6 +64,13 @@ public final class S3Stores implements AutoCloseable {
         return List.copyOf(buckets);
     }
 
+    /** Returns the settings that lose data or leak space. Every bucket must have the small object {@code existingKey}. */
+    public List<BucketFinding> inspectBuckets(String existingKey) {
+        return buckets.stream()
+                .flatMap(bucket -> new BucketInspector(bucket).inspectSettings(existingKey).stream())
+                .toList();
+    }
+
     @Override
     public void close() {
         buckets.forEach(S3ObjectStore::close);
