@@ -143,7 +143,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     /** Returns a configuration document of the bucket, or empty if it has none or the store lacks the feature. */
     Optional<S3Xml> readConfiguration(String subresource, String rootName) {
-        SdkHttpRequest.Builder request = newBucketRequest(SdkHttpMethod.GET).putRawQueryParameter(subresource, "");
+        S3Request request = newBucketRequest(HttpMethod.GET).putParameter(subresource, "");
         return call("GET", "?" + subresource, request, Unpooled.EMPTY_BUFFER, response -> switch (response.status()
                 .code()) {
             case 404, 405, 501 -> Optional.empty();
@@ -156,7 +156,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         return call(
                 "GET",
                 key,
-                newObjectRequest(SdkHttpMethod.GET, key),
+                newObjectRequest(HttpMethod.GET, key),
                 Unpooled.EMPTY_BUFFER,
                 response ->
                         Optional.ofNullable(requireSuccess(response).headers().get("x-amz-replication-status")));

@@ -1,0 +1,32 @@
+# Delayed requests
+
+## Problem
+
+The client treated every mutation as safe to retry because it was idempotent. That covers two copies in a row, but not
+a copy that arrives after a different request. A delayed `SetRetention` could restore a short policy and truncate data.
+The same defect let `SetRetentionPaused` resume retention, `OpenWriter` fence a live writer, `CreateSegment` restore a
+deleted name, and a move or drain repeat. Seal and delete are safe, since ids are never reused.
+
+A wrong guess: truncation looked safe because it is monotonic. But a retry can be refused as above the length while the
+first copy applies later, so the client now reports that outcome as unknown.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A deadline in each request | Rejected: safety would depend on clocks |
+| Only the token of the last request | Recognizes a retry, but not a copy that follows another caller's request |
+| A stored row for each deleted name | Rejected: unbounded, or needs an expiry |
+| An expected version, which a refusal returns | Chosen. Only a call in progress can learn a newer version |
+
+The cost is one more round trip, except for a new writer and for a create with a cached version. Setting an unchanged
+policy is now logged, since it must outdate undelivered requests too. Versions of names are in memory and include the
+epoch, so a create that is still retrying cannot tell a takeover from a deletion, and creates the name again.
+
+## Offsets after a client restart
+
+The client advanced `acknowledged_sequence` when a reply reached its event loop, before the callback thread completed
+the future. A crash in between lost an offset that the application had never seen. It now advances after the future's
+callbacks, and the window of 1,024 appends starts there. That rule alone would deadlock a callback that waits for buffer
+space, so the window ignores delivery while a callback waits inside the client. Always keeping 1,024 offsets in every
+writer row was rejected for its size, without a measurement.
