@@ -292,6 +292,7 @@ final class ContainerLifecycle {
             }
             termination.complete(new Termination(reason, cause));
             opened.completeExceptionally(refusal);
+            node.blockCache().evictContainer(containerId);
             handedOff.completeExceptionally(refusal);
         }
     }

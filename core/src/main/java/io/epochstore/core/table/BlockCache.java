@@ -55,6 +55,12 @@ public final class BlockCache {
         }
     }
 
+    /** Evicts a container that has left this node. Its next owner merges the chunks, so nothing else would evict them. */
+    public void evictContainer(int containerId) {
+        indexes.asMap().keySet().removeIf(chunk -> chunk.containerId() == containerId);
+        blocks.asMap().keySet().removeIf(id -> id.chunk().containerId() == containerId);
+    }
+
     /** Evicts {@code chunk}. If its index is already evicted, its blocks are left to age out. */
     void evictChunk(TableKey chunk) {
         BlockIndex index = indexes.asMap().remove(chunk);
