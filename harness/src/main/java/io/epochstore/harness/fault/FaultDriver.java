@@ -21,8 +21,11 @@ import java.util.stream.IntStream;
 /** Runs the fault schedule of one workload. Each fault is a task of its own, so faults can overlap. */
 public final class FaultDriver implements AutoCloseable {
     private static final List<Integer> ERROR_STATUSES = List.of(500, 503, 409);
-    /** A move can fail because a concurrent fault hits its target. */
+    /** Counts only the attempts whose target no concurrent fault affected. */
     private static final int MAX_MOVE_ATTEMPTS = 3;
+
+    /** A node accepts containers only once the controller has admitted it, which follows the end of its fault. */
+    private static final long REJOIN_MICROS = 5_000_000;
     /** An unplanned takeover this soon after an externally injected node failure is attributed to it. */
     private static final double ATTRIBUTION_SECONDS = 15;
 
@@ -93,11 +96,13 @@ public final class FaultDriver implements AutoCloseable {
     }
 
     private void moveContainer(Fault fault) throws InterruptedException, ExecutionException {
-        for (int attempt = 1; ; attempt++) {
+        int failureCount = 0;
+        while (true) {
             TargetSelector.Move move = targets.reserveMove(fault).orElse(null);
             if (move == null) {
                 return;
             }
+            long startMicros = RunClock.readMicros();
             String description = "container " + move.containerId() + " to " + move.targetNodeId();
             try (var _ = log.startFault(fault.type(), description, List.of(move.containerId()))) {
                 context.admin()
@@ -106,7 +111,8 @@ public final class FaultDriver implements AutoCloseable {
                 context.monitor().pollNode(move.targetNodeId());
                 return;
             } catch (ExecutionException e) {
-                if (attempt == MAX_MOVE_ATTEMPTS) {
+                if (!targets.wasFaultedSince(move.targetNodeId(), startMicros - REJOIN_MICROS)
+                        && ++failureCount == MAX_MOVE_ATTEMPTS) {
                     throw e;
                 }
             } finally {

@@ -6,8 +6,10 @@ import io.epochstore.harness.workload.Fault;
 import io.epochstore.harness.workload.Seeds;
 import io.epochstore.harness.workload.SegmentPlan;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -31,6 +33,7 @@ final class TargetSelector {
     private final SegmentPlan plan;
     private final RandomGenerator random;
     private final Set<String> reservedNodeIds = new HashSet<>();
+    private final Map<String, Long> releaseMicrosByNodeId = new HashMap<>();
     private final Set<Integer> movingContainerIds = new HashSet<>();
 
     TargetSelector(FaultContext context) {
@@ -65,6 +68,12 @@ final class TargetSelector {
 
     synchronized void releaseNode(String nodeId) {
         reservedNodeIds.remove(nodeId);
+        releaseMicrosByNodeId.put(nodeId, RunClock.readMicros());
+    }
+
+    /** Returns whether a fault had reserved {@code nodeId} at any time from {@code startMicros} on. */
+    synchronized boolean wasFaultedSince(String nodeId, long startMicros) {
+        return reservedNodeIds.contains(nodeId) || releaseMicrosByNodeId.getOrDefault(nodeId, 0L) >= startMicros;
     }
 
     /** Reserves a container of a healthy node, and chooses another healthy node for it. */
