@@ -25,7 +25,8 @@ final class BackgroundWork {
                 node.allocator(),
                 node.compactionBudget(),
                 node.config().compaction());
-        this.garbageCollection = new GarbageCollection(context, node.config().gc(), retentionPaused);
+        this.garbageCollection =
+                new GarbageCollection(context, node.config().gc(), node.deletionPacer(), retentionPaused);
     }
 
     void start() {

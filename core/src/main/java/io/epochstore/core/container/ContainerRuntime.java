@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.gc.DeletionPacer;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.table.BlockCache;
@@ -43,7 +44,8 @@ public final class ContainerRuntime implements ContainerFactory {
                 new MemoryBudget(memory.recoveryBytes()),
                 new MemoryBudget(memory.readBytes()),
                 new MemoryBudget(memory.compactionBytes()),
-                new BlockCache(memory.blockCacheBytes()));
+                new BlockCache(memory.blockCacheBytes()),
+                new DeletionPacer(environment.clock()));
     }
 
     @Override

@@ -44,7 +44,7 @@ final class EpochScope {
         nodeId = node.nodeId();
         tasks = new TaskScope(node.environment().scheduler());
         environment = node.environment().withScheduler(tasks);
-        requests = new ScopedObjectStore(node.store(), tasks);
+        requests = new ScopedObjectStore(node.store(), tasks, node.deletionPacer());
         store = new ContainerStore(
                 new RetryingObjectStore(requests, environment, RetryPolicy.UNLIMITED), node.clusterId(), containerId);
         tableStore =

@@ -1,6 +1,7 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.gc.DeletionPacer;
 import io.epochstore.core.table.BlockCache;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
@@ -23,4 +24,5 @@ record NodeResources(
         MemoryBudget recoveryBudget,
         MemoryBudget readBudget,
         MemoryBudget compactionBudget,
-        BlockCache blockCache) {}
+        BlockCache blockCache,
+        DeletionPacer deletionPacer) {}

@@ -1,11 +1,13 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.gc.DeletionPacer;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -13,18 +15,21 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the requests of one epoch, and refuses new ones once the epoch has stopped. */
+/** Counts the requests of one epoch, reports throttling to the pacer, and refuses new requests once the epoch has stopped. */
 final class ScopedObjectStore implements ObjectStore {
     private final ObjectStore delegate;
     private final TaskScope scope;
+    private final DeletionPacer pacer;
     private final AtomicLong requestCount = new AtomicLong();
     private final AtomicLong listRequestCount = new AtomicLong();
 
-    ScopedObjectStore(ObjectStore delegate, TaskScope scope) {
+    ScopedObjectStore(ObjectStore delegate, TaskScope scope, DeletionPacer pacer) {
         this.delegate = delegate;
         this.scope = scope;
+        this.pacer = pacer;
     }
 
     long getRequestCount() {
@@ -37,27 +42,25 @@ final class ScopedObjectStore implements ObjectStore {
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        beginRequest();
-        return delegate.create(key, content);
+        return sendRequest(() -> delegate.create(key, content));
     }
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        beginRequest();
-        return delegate.read(key, range);
+        return sendRequest(() -> delegate.read(key, range));
     }
 
     @Override
     public DeleteResult delete(List<String> keys) {
-        beginRequest();
-        return delegate.delete(keys);
+        DeleteResult result = sendRequest(() -> delegate.delete(keys));
+        result.failures().forEach(failure -> recordFailure(failure.kind()));
+        return result;
     }
 
     @Override
     public ListPage list(String prefix, @Nullable String cursor) {
-        beginRequest();
         listRequestCount.incrementAndGet();
-        return delegate.list(prefix, cursor);
+        return sendRequest(() -> delegate.list(prefix, cursor));
     }
 
     @Override
@@ -65,10 +68,22 @@ final class ScopedObjectStore implements ObjectStore {
         return delegate.estimateTimeMillis();
     }
 
-    private void beginRequest() {
+    private <T> T sendRequest(Supplier<T> request) {
         if (scope.isCancelled()) {
             throw new CancellationException("the epoch has stopped");
         }
         requestCount.incrementAndGet();
+        try {
+            return request.get();
+        } catch (ObjectStoreException failure) {
+            recordFailure(failure.getKind());
+            throw failure;
+        }
+    }
+
+    private void recordFailure(ObjectStoreException.Kind kind) {
+        if (kind == ObjectStoreException.Kind.THROTTLED) {
+            pacer.recordThrottling();
+        }
     }
 }

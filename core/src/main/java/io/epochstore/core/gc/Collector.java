@@ -1,6 +1,5 @@
 package io.epochstore.core.gc;
 
-import com.google.common.collect.Lists;
 import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.checkpoint.Urgency;
@@ -8,6 +7,7 @@ import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Backoff;
+import io.epochstore.runtime.Clock;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -18,8 +18,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Deletes durably marked chunks, and then removes their marks. No other code deletes a chunk. Thread-safe.
  *
- * <p>It has one DELETE request in flight. At the first failure it records the confirmed deletions and backs off, which
- * leaves a throttling store's capacity to appends.
+ * <p>It has one DELETE request in flight, whose size and time the node's {@link DeletionPacer} sets. At the first failure
+ * it records the confirmed deletions and backs off.
  */
 final class Collector {
     /** Ends {@link #collectAll} on a container whose appends keep producing garbage. */
@@ -31,8 +31,12 @@ final class Collector {
     /** Constant, because an exponential backoff would let one failed key in every request stall the collector. */
     private static final Duration PARTIAL_FAILURE_DELAY = Duration.ofSeconds(2);
 
+    /** Makes a paced batch record its progress, which a takeover would discard. */
+    private static final Duration MAX_BATCH_DURATION = Duration.ofSeconds(5);
+
     private final MaintenanceContext context;
     private final GcSettings settings;
+    private final DeletionPacer pacer;
     private final MaintenanceLoop loop;
     private final AtomicLong collectedCount = new AtomicLong();
     private volatile GarbageBacklog backlog = GarbageBacklog.EMPTY;
@@ -47,9 +51,13 @@ final class Collector {
         FULL
     }
 
-    Collector(MaintenanceContext context, GcSettings settings) {
+    /** A batch is {@code complete} if repeating it would delete no further key. */
+    private record DeletionOutcome(boolean complete, Optional<ObjectStoreException> failure) {}
+
+    Collector(MaintenanceContext context, GcSettings settings, DeletionPacer pacer) {
         this.context = context;
         this.settings = settings;
+        this.pacer = pacer;
         this.loop = new MaintenanceLoop("collection", context);
     }
 
@@ -124,11 +132,11 @@ final class Collector {
                 .readDurable(version ->
                         DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, settings.batchSize()));
         boolean hasMoreRows = batch.rows().size() == settings.batchSize();
-        boolean full = hasMoreRows || batch.journalKeys().size() == maxJournalKeys;
-
         Set<String> deletedKeys = new HashSet<>();
-        Optional<ObjectStoreException> failure = deleteKeys(batch.formatKeys(), deletedKeys);
-        if (failure.filter(ObjectStoreException::isRetryable).isEmpty()) {
+        DeletionOutcome outcome = deleteKeys(batch.formatKeys(), deletedKeys);
+        Optional<ObjectStoreException> failure = outcome.failure();
+        boolean full = !outcome.complete() || hasMoreRows || batch.journalKeys().size() == maxJournalKeys;
+        if (outcome.complete()) {
             nextSequence = hasMoreRows ? batch.rows().getLast().sequence() + 1 : 0;
         }
         DeletionBatch deleted = batch.retainKeys(deletedKeys);
@@ -146,14 +154,23 @@ final class Collector {
     }
 
     /** Adds the confirmed keys to {@code deletedKeys}. Stops at a retryable failure, but continues after a rejected key. */
-    private Optional<ObjectStoreException> deleteKeys(List<String> keys, Set<String> deletedKeys) {
+    private DeletionOutcome deleteKeys(List<String> keys, Set<String> deletedKeys) {
         Optional<ObjectStoreException> lastFailure = Optional.empty();
-        for (List<String> request : Lists.partition(keys, ObjectStore.MAX_DELETE_KEYS)) {
+        Clock clock = context.environment().clock();
+        long startNanos = clock.nanoTime();
+        int sentCount = 0;
+        while (sentCount < keys.size() && clock.nanoTime() - startNanos < MAX_BATCH_DURATION.toNanos()) {
+            DeletionPacer.Permit permit = pacer.reserveRequest(keys.size() - sentCount);
+            if (permit.delay().isPositive()) {
+                context.getScheduler().sleep(permit.delay());
+            }
+            List<String> request = keys.subList(sentCount, sentCount + permit.keyCount());
+            sentCount += request.size();
             DeleteResult result;
             try {
                 result = context.store().objects().delete(request);
             } catch (ObjectStoreException failure) {
-                return Optional.of(failure);
+                return new DeletionOutcome(!failure.isRetryable(), Optional.of(failure));
             }
             deletedKeys.addAll(result.deletedKeys());
             if (!result.failures().isEmpty()) {
@@ -163,11 +180,11 @@ final class Collector {
                         "%d of %d deletions failed, first %s: %s"
                                 .formatted(result.failures().size(), request.size(), first.key(), first.message())));
                 if (lastFailure.get().isRetryable()) {
-                    break;
+                    return new DeletionOutcome(false, lastFailure);
                 }
             }
         }
-        return lastFailure;
+        return new DeletionOutcome(sentCount == keys.size(), lastFailure);
     }
 
     /** Measures the backlog that {@link #getBacklog} reports. Blocks. */

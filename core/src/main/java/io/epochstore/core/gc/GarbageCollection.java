@@ -18,12 +18,13 @@ public final class GarbageCollection {
     private final Collector collector;
     private final Auditor auditor;
 
-    public GarbageCollection(MaintenanceContext context, GcSettings settings, boolean retentionPaused) {
+    public GarbageCollection(
+            MaintenanceContext context, GcSettings settings, DeletionPacer pacer, boolean retentionPaused) {
         this.context = context;
         var clock = new ExpiryClock(context, settings.maxClockSkew());
         retention = new RetentionEnforcer(context, settings, clock, retentionPaused);
         writerExpirer = new WriterExpirer(context, settings, clock);
-        collector = new Collector(context, settings);
+        collector = new Collector(context, settings, pacer);
         marker = new Marker(context, settings, collector::updateBacklog);
         auditor = new Auditor(context, settings);
     }

@@ -116,7 +116,7 @@ final class TestCluster {
     }
 
     /** Writes a first epoch whose tables hold {@code segment} and {@code extents}, but none of their chunks. */
-    void preloadSegment(SegmentRow segment, List<ExtentRow> extents) {
+    void preloadSegment(SegmentRow segment, Iterable<ExtentRow> extents) {
         var objects = new ContainerStore(store.getBackingStore(), CLUSTER.clusterId(), CONTAINER_ID);
         var tables = new TableStore(objects, environment.scheduler(), new BlockCache(0), config.table());
         var nextOffset = new AtomicLong();
