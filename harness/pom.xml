@@ -46,5 +46,10 @@
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-simulator</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,14 @@
 package io.epochstore.cli;
 
+import java.util.List;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.runtime.SystemEnvironment;
+import java.net.InetSocketAddress;
+import io.netty.buffer.ByteBufAllocator;
+import com.google.common.collect.Lists;
+import io.epochstore.objectstore.ByteRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +20,7 @@ import io.epochstore.client.SegmentInfo;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
 import java.io.ByteArrayInputStream;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
@@ -185,20 +195,50 @@ class CommandEndToEndTest {
     @Test
     void refusesUnformattedOrMissingBucket() {
         String storeUri = cluster.processes().getStoreUri();
-        String zooKeeper = cluster.processes().getZooKeeper().getAddress();
-
-        runMain(
-                        new byte[0],
-                        "node",
-                        "--id=extra",
-                        "--port=0",
-                        "--zookeeper",
-                        zooKeeper,
-                        "--store",
+        
+runNode(
                         storeUri.replace("?", "/unformatted?"))
                 .assertFailure(ErrorReporter.EXIT_FAILURE, "not formatted");
         runMain(new byte[0], "format", "--containers=1", "--store", storeUri.replace("s3://", "s3://absent-"))
                 .assertFailure(ErrorReporter.EXIT_FAILURE, "does not exist");
+    }
+
+    @Test
+    void nodeRefusesBucketOfAnotherCluster() {
+        List<String> buckets = Stream.of("/a0?", "/a1?", "/b0?", "/b1?")
+                .map(prefix -> cluster.processes().getStoreUri().replace("?", prefix))
+                .toList();
+        for (List<String> store : Lists.partition(buckets, 2)) {
+            assertThat(runMain(new byte[0], "format", "--containers=1", "--store", String.join(",", store)).exitCode()).isZero();
+        }
+
+        runNode(buckets.getFirst() + "," + buckets.getLast()).assertFailure(ErrorReporter.EXIT_FAILURE, "bucket 2 of 2 belongs to cluster");
+    }
+
+    @Test
+    void nodeRefusesStoreThatAcceptsEveryPut() throws IOException {
+        byte[] clusterRecord;
+        try (S3Stores stores = S3Stores.open(StoreUri.parseList(cluster.processes().getStoreUri()), SystemEnvironment.create(), ByteBufAllocator.DEFAULT, "test")) {
+            clusterRecord = stores.getStore().readBytes(ClusterRecord.KEY, ByteRange.all()).orElseThrow();
+        }
+        HttpServer store = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
+            try (exchange) {
+                exchange.getRequestBody().readAllBytes();
+                exchange.sendResponseHeaders(200, clusterRecord.length);
+                exchange.getResponseBody().write(clusterRecord);
+            }
+        });
+        store.start();
+        try {
+            runNode("s3://bucket?endpoint=http://127.0.0.1:" + store.getAddress().getPort()).assertFailure(ErrorReporter.EXIT_FAILURE, "does not enforce create-if-absent");
+        } finally {
+            store.stop(0);
+        }
+    }
+
+    private static CommandResult runNode(String storeUri) {
+        String zooKeeper = cluster.processes().getZooKeeper().getAddress();
+        return runMain(new byte[0], "node", "--id=extra", "--port=0", "--zookeeper", zooKeeper, "--store", storeUri);
     }
 
     private static CommandResult runCommand(String... arguments) {

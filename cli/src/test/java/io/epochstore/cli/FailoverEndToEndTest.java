@@ -1,5 +1,6 @@
 package io.epochstore.cli;
 
+import io.epochstore.protocol.Routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -77,6 +78,21 @@ class FailoverEndToEndTest {
         } finally {
             owner.resume();
         }
+    }
+
+    @Test
+    void continuesWhileControllerIsPaused() throws Exception {
+        String controllerId = client.getAdmin().getTopology().join().getControllerNodeId();
+        client.getAdmin().moveContainer(Routing.getContainerOfSegment(segmentId), controllerId).join();
+        LocalNode controller = cluster.processes().getNodes().stream().filter(node -> node.getId().equals(controllerId)).findFirst().orElseThrow();
+        try {
+            verifyTrafficThrough(controller::pause);
+        } finally {
+            controller.resume();
+        }
+
+        cluster.waitUntilHealthy();
+        RunningCluster.waitUntil(() -> !client.getAdmin().getTopology().join().getControllerNodeId().equals(controllerId));
     }
 
     @Test

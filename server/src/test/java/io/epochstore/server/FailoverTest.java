@@ -106,10 +106,10 @@ class FailoverTest {
     }
 
     @Test
-    void servesWithoutZooKeeperAndMovesNothingWhenItReturnsEmpty() throws IOException {
+    void servesWithoutZooKeeperAndMovesNothingWhenItReturnsEmpty() {
         List<Route> routes = cluster.getTopology().getRoutesList();
-        traffic.appendDuring(cluster::stopZooKeeper);
-        cluster.restartZooKeeperEmpty();
+        traffic.appendDuring(cluster.getZooKeeper()::close);
+        cluster.getZooKeeper().restartEmpty();
 
         traffic.appendDuring(
                 () -> cluster.getClient().getAdmin().setRetentionPaused(true).join());

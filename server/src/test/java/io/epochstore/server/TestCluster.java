@@ -1,5 +1,8 @@
 package io.epochstore.server;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -55,26 +58,34 @@ final class TestCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(45);
 
     private final InMemoryObjectStore store = new InMemoryObjectStore(System::currentTimeMillis);
-    private final ClusterRecord clusterRecord =
-            ClusterRecord.format(List.of(store), List.of("test"), CONTAINER_COUNT, new Random());
+    private final ClusterRecord clusterRecord;
     private final Map<String, Node> nodes = new TreeMap<>();
     private final Set<String> nodesWithoutStore = ConcurrentHashMap.newKeySet();
     private final Set<String> nodesWithoutCreates = ConcurrentHashMap.newKeySet();
     private final Set<String> corruptKeys = ConcurrentHashMap.newKeySet();
     private final Queue<String> rejectedReads = new LinkedBlockingQueue<>();
-    private final Path directory;
+    private final Map<String, CompletableFuture<Boolean>> eventLoopStalls = new ConcurrentHashMap<>();
+private final int eventLoopCount;
     private final EpochstoreClient client;
-    private EmbeddedZooKeeper zooKeeper;
+    private final TestEnsemble zooKeeper;
+
+    record Size(int nodeCount, int containerCount, int zooKeeperCount, int eventLoopCount) {}
 
     TestCluster(Path directory, int nodeCount) throws IOException {
-        this.directory = directory;
-        this.zooKeeper = startZooKeeper(HostAndPort.fromParts("127.0.0.1", 0));
+        this(directory, new Size(nodeCount, CONTAINER_COUNT, 1, 2));
+    }
+
+    TestCluster(Path directory, Size size) throws IOException {
+        int nodeCount = size.nodeCount();
+        this.clusterRecord = ClusterRecord.format(List.of(store), List.of("test"), size.containerCount(), new Random());
+        this.eventLoopCount = size.eventLoopCount();
+        this.zooKeeper = new TestEnsemble(directory, size.zooKeeperCount());
         IntStream.range(0, nodeCount).forEach(index -> startNode("node-" + index));
         this.client = EpochstoreClient.connect(
                 nodes.values().stream().map(Node::getAddress).toArray(String[]::new));
         waitUntil("every container serves and every node has one", () -> {
             List<Route> routes = getTopology().getRoutesList();
-            return routes.stream().filter(Route::getServing).count() == CONTAINER_COUNT
+            return routes.stream().filter(Route::getServing).count() == size.containerCount()
                     && routes.stream().map(Route::getNodeId).distinct().count() == nodeCount;
         });
     }
@@ -111,7 +122,7 @@ final class TestCluster implements AutoCloseable {
     /** Creates a segment in {@code containerId} and returns its id. */
     long createSegment(int containerId) {
         String name = Stream.generate(() -> UUID.randomUUID().toString())
-                .filter(candidate -> Routing.getContainerOfName(candidate, CONTAINER_COUNT) == containerId)
+                .filter(candidate -> Routing.getContainerOfName(candidate, clusterRecord.containerCount()) == containerId)
                 .findFirst()
                 .orElseThrow();
         return client.createSegment(name).join().segmentId();
@@ -120,11 +131,10 @@ final class TestCluster implements AutoCloseable {
     void startNode(String nodeId) {
         var config = new NodeConfig(
                 nodeId,
-                zooKeeper.getAddress().toString(),
+                zooKeeper.getConnectString(),
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
                 null,
-                null,
-                2,
+                null, eventLoopCount,
                 ListenerSecurity.NONE,
                 ZooKeeperSecurity.NONE,
                 ListenerLimits.DEFAULT,
@@ -144,28 +154,26 @@ final class TestCluster implements AutoCloseable {
         rejectedReads.addAll(Collections.nCopies(readCount, key));
     }
 
-    void stopZooKeeper() {
-        zooKeeper.close();
+    /** Blocks each event loop of a node at its next log write, until the returned future is completed. */
+    CompletableFuture<Boolean> stallEventLoops(String nodeId) {
+        return eventLoopStalls.computeIfAbsent(nodeId, _ -> new CompletableFuture<>());
     }
 
-    void restartZooKeeperEmpty() throws IOException {
-        zooKeeper = startZooKeeper(zooKeeper.getAddress());
+    TestEnsemble getZooKeeper() {
+        return zooKeeper;
     }
 
     @Override
     public void close() {
         client.abort();
-        nodes.values().parallelStream().forEach(Node::close);
+        eventLoopStalls.values().forEach(stall -> stall.complete(true));
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            nodes.values().forEach(node -> threads.execute(node::close));
+        }
         zooKeeper.close();
     }
 
-    private EmbeddedZooKeeper startZooKeeper(HostAndPort address) throws IOException {
-        return EmbeddedZooKeeper.start(
-                address,
-                Files.createTempDirectory(directory, "zookeeper"),
-                EmbeddedZooKeeper.Ensemble.STANDALONE,
-                Optional.empty());
-    }
+    
 
     /** One node's connection to the store. */
     private final class NodeStore implements ObjectStore {
@@ -206,7 +214,8 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public OptionalLong estimateTimeMillis() {
-            return store.estimateTimeMillis();
+            Optional.ofNullable(eventLoopStalls.get(nodeId)).ifPresent(CompletableFuture::join);
+return store.estimateTimeMillis();
         }
 
         private ObjectStore connectToStore() {

@@ -1,5 +1,7 @@
 package io.epochstore.core.fsck;
 
+import com.google.common.math.LongMath;
+import io.epochstore.core.metadata.SegmentRow;
 import static io.epochstore.core.fsck.ContainerInspector.PAGE_SIZE;
 
 import io.epochstore.core.layout.PackKey;
@@ -37,7 +39,7 @@ final class ExtentCheck {
     }
 
     private void verifySegment(long segmentId) {
-        Optional<Page> next = readPage(segmentId, 0);
+        Optional<Page> next = readPage(segmentId, inspector.drawSample(options.historyRowFraction()) ? 0 : inspector.runQuery(version -> findLastHistoryOffset(version.metadata(), segmentId)));
         while (next.isPresent()) {
             Page page = next.get();
             long endOffset = verifyContiguity(segmentId, page);
@@ -58,6 +60,25 @@ final class ExtentCheck {
             }
             next = readPage(segmentId, endOffset);
         }
+    }
+
+    /** Bisects for the start of the last extent that precedes {@link FsckOptions#firstEpoch}; returns 0 if none does. */
+    private long findLastHistoryOffset(MetadataView metadata, long segmentId) {
+        Optional<SegmentRow> row = metadata.getSegment(segmentId);
+        long historyOffset = 0;
+        long lowOffset = row.map(SegmentRow::startOffset).orElse(0L);
+        long highOffset = row.map(SegmentRow::length).orElse(0L);
+        while (lowOffset < highOffset) {
+            long middleOffset = LongMath.mean(lowOffset, highOffset);
+            Optional<ExtentRow> history = metadata.findExtent(segmentId, middleOffset).filter(extent -> extent.chunk().epoch() < options.firstEpoch());
+            if (history.isPresent()) {
+                historyOffset = history.get().startOffset();
+                lowOffset = history.get().getEndOffset();
+            } else {
+                highOffset = middleOffset;
+            }
+        }
+        return historyOffset;
     }
 
     /** Returns empty if the segment is deleted, or exists only in the live log. */

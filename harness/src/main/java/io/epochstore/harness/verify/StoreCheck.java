@@ -28,7 +28,8 @@ public final class StoreCheck {
     private static final double PAYLOAD_FRACTION = 0.02;
 
     private static final double SAMPLED_HISTORY_CHUNKS = 2000;
-    private static final int MAX_EXAMPLES = 20;
+    private static final double SAMPLED_HISTORY_ROWS = 2_000_000;
+private static final int MAX_EXAMPLES = 20;
 
     private final BenchmarkStore store;
     private final Workload workload;
@@ -61,7 +62,8 @@ public final class StoreCheck {
         FsckReport report = store.runFsck(new FsckOptions(
                 PAYLOAD_FRACTION,
                 BenchmarkStore.getFirstRunEpoch(workload),
-                Math.min(1, SAMPLED_HISTORY_CHUNKS / historyChunks)));
+                Math.min(1, SAMPLED_HISTORY_CHUNKS / Math.min(historyChunks, SAMPLED_HISTORY_ROWS)),
+Math.min(1, SAMPLED_HISTORY_ROWS / historyChunks)));
         violations.addAll(new Violations.Summary(
                 Map.of(
                         ViolationKind.LEAKED_OBJECT, report.leakedObjects() + report.unknownObjects(),
