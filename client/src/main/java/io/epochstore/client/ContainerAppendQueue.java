@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Retransmission is go-back-N. After a retryable error the queue stops sending, waits for the remaining replies and
  * a backoff, and resends every unresolved append in its original order. When the owner changes or the stream fails, it
- * does so without waiting for replies. Deduplication at the node makes a resent append harmless.
+ * does so without waiting for replies, except in a planned handoff, whose old owner answers sooner than the new one.
+ * Deduplication at the node makes a resent append harmless.
  */
 final class ContainerAppendQueue {
     /** A request id is a serial number above the container id, so that a reply needs no look-up table. */
@@ -65,8 +66,8 @@ final class ContainerAppendQueue {
 
     /** Moves appends into {@code batch}, if {@code sender} is still this queue's stream. Returns whether more remain. */
     boolean fillBatch(AppendStream sender, AppendBatch batch) {
-        if (!sender.equals(stream) || !awaitingRetry.isEmpty()) {
-            return false;
+        if (!sender.equals(stream) || !awaitingRetry.isEmpty() || isRedirected()) {
+return false;
         }
         while (!unsent.isEmpty()) {
             if (!batch.hasRoom(unsent.element().payload.size())) {
@@ -105,7 +106,9 @@ final class ContainerAppendQueue {
             applyReply(inFlight.remove(), next);
             next = earlyReplies.isEmpty() ? null : earlyReplies.remove(firstInFlightSerial);
         }
-        if (inFlight.isEmpty() && !awaitingRetry.isEmpty()) {
+        if (inFlight.isEmpty() && isRedirected()) {
+onRouteChange();
+} else if (inFlight.isEmpty() && !awaitingRetry.isEmpty()) {
             retryAfterBackoff();
         }
     }
@@ -179,7 +182,15 @@ final class ContainerAppendQueue {
         }
     }
 
+    private boolean isRedirected() {
+        return route.isHandoffPending() && stream != null && !stream.getAddress().equals(route.getAddress());
+    }
+
     private void onRouteChange() {
+        if (isRedirected() && !inFlight.isEmpty()) {
+            // The last reply, or else the new owner's serving route, ends this wait.
+            return;
+        }
         if (stream == null || !stream.getAddress().equals(route.getAddress())) {
             rewind();
             requestSend();

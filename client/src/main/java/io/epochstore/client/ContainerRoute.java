@@ -14,11 +14,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class ContainerRoute extends Destination {
     private @Nullable Route servingRoute;
+    private boolean handoffPending;
+
+    /** Returns whether the previous owner redirected this route, and may still acknowledge what it has accepted. */
+    boolean isHandoffPending() {
+        return handoffPending;
+    }
 
     /** Adopts {@code route} if it is newer than the last serving route. */
     void offerRoute(Route route) {
         if (isNewer(route)) {
-            servingRoute = route.getServing() ? route : servingRoute;
+            handoffPending = false;
+servingRoute = route.getServing() ? route : servingRoute;
             publishAddress(route.getAddress());
         }
     }
@@ -35,7 +42,8 @@ final class ContainerRoute extends Destination {
         if (!ownerInDoubt || !failedAddress.equals(getAddress())) {
             return;
         }
-        if (!isNewer(redirect)) {
+        handoffPending = isNewer(redirect);
+if (!isNewer(redirect)) {
             setAddress(servingRoute == null ? null : servingRoute.getAddress());
         } else if (!redirect.getAddress().equals(failedAddress)) {
             publishAddress(redirect.getAddress());

@@ -39,6 +39,21 @@ class RoutingFailoverTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void acceptsAcknowledgementThatFollowsHandoffRedirect() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var first = writer.append(PAYLOAD);
+        var accepted = nodeA.takeAppend();
+        var second = writer.append(PAYLOAD);
+        nodeA.takeAppend().redirect(nodeC.createRoute(0, 2, false));
+
+        accepted.acknowledge(5);
+
+        assertThat(first.join().offset()).isEqualTo(5);
+        nodeC.takeAppend().acknowledge(14);
+        assertThat(second.join()).isEqualTo(new AppendResult(2, 14));
+    }
+
+    @Test
     void ignoresRouteOfOlderEpoch() throws Exception {
         var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
         nodeA.takeAppend().redirect(nodeC.createRoute(0, 3, true));

@@ -1,5 +1,6 @@
 package io.epochstore.server;
 
+import java.util.concurrent.CompletableFuture;
 import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStore;
@@ -18,6 +19,7 @@ import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RoutingTable;
 import io.epochstore.server.host.StoreMonitor;
+import io.epochstore.server.host.WarmUp;
 import io.epochstore.server.rpc.AdminService;
 import io.epochstore.server.rpc.EventLoops;
 import io.epochstore.server.rpc.PeerClient;
@@ -43,6 +45,7 @@ public final class Node implements AutoCloseable {
     private final HostContext context;
     private final ContainerHost host;
     private final ClusterAgent agent;
+private final CompletableFuture<Void> warmUp;
     private final List<BindableService> services;
 
     /** Guarded by this. */
@@ -55,6 +58,7 @@ public final class Node implements AutoCloseable {
                 config.bindAddress(), config.security(), config.limits(), clusterId, eventLoops, allocator);
         Environment environment = SystemEnvironment.create(eventLoops::newSerialExecutor);
         Scheduler scheduler = environment.scheduler();
+this.warmUp = WarmUp.startWarmUp(environment, allocator);
         Member self = config.createMember(server.resolvePort(), environment.random());
 
         var storeMonitor = new StoreMonitor(buckets, scheduler);
@@ -95,7 +99,8 @@ public final class Node implements AutoCloseable {
         var node = new Node(config, cluster, buckets, allocator);
         try {
             node.server.startServices(node.services);
-            node.agent.start();
+            node.context.scheduler().await(node.warmUp);
+node.agent.start();
             node.context.coordinator().start();
             return node;
         } catch (RuntimeException failure) {

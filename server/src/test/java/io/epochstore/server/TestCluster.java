@@ -26,7 +26,7 @@ import io.epochstore.server.rpc.ListenerLimits;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
-import io.epochstore.simulator.InMemoryObjectStore;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;

@@ -1,5 +1,6 @@
 package io.epochstore.simulator;
 
+import io.epochstore.objectstore.InMemoryObjectStore;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.epochstore.objectstore.ByteRange;

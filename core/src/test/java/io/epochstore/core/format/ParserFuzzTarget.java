@@ -29,7 +29,7 @@ import io.epochstore.core.table.TableStore;
 import io.epochstore.core.takeover.EpochRecord;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
-import io.epochstore.simulator.InMemoryObjectStore;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -43,7 +43,7 @@ import io.epochstore.core.takeover.Takeover;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
-import io.epochstore.simulator.InMemoryObjectStore;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.TrackingAllocator;
 import io.netty.buffer.Unpooled;

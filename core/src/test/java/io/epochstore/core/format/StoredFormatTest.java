@@ -20,7 +20,7 @@ import io.epochstore.core.metadata.Counter;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.table.TableView;
 import io.epochstore.core.takeover.EpochRecord;
-import io.epochstore.simulator.InMemoryObjectStore;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.simulator.Simulation;
 import java.util.List;
 import java.util.NavigableMap;

@@ -31,7 +31,7 @@ import io.epochstore.core.table.TableStore;
 import io.epochstore.core.takeover.Takeover;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
-import io.epochstore.simulator.InMemoryObjectStore;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreRequest;

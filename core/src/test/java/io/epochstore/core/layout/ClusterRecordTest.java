@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.simulator.InMemoryObjectStore;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -12,7 +12,7 @@ import io.epochstore.core.layout.Envelope;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.Slot;
 import io.epochstore.core.log.LogOperation.AppendData;
-import io.epochstore.simulator.InMemoryObjectStore;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.simulator.TrackingAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

@@ -23,7 +23,7 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
-import io.epochstore.simulator.InMemoryObjectStore;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreRequest;

@@ -17,7 +17,7 @@ import io.epochstore.core.log.LogReader;
 import io.epochstore.core.simulation.History.ClaimedWithoutFence;
 import io.epochstore.core.simulation.History.PermanentObjectDeleted;
 import io.epochstore.core.takeover.EpochRecord;
-import io.epochstore.simulator.InMemoryObjectStore;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.simulator.StoreRequest;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,5 +1,6 @@
 package io.epochstore.server.cluster;
 
+import java.util.OptionalLong;
 import com.google.common.collect.Maps;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Heartbeat;
@@ -19,12 +20,16 @@ import java.util.function.LongFunction;
 final class MembershipPolicy {
     private static final Duration INITIAL_PROBATION = Duration.ofSeconds(5);
     private static final int MAX_PROBATION_DOUBLINGS = 6;
-    private static final Duration FAILURE_HISTORY_RETENTION = Duration.ofMinutes(10);
+    /** After a partition, peers reconnect one by one over the detector's 2 s retry interval. */
+private static final Duration RECONNECTION_PERIOD = Duration.ofSeconds(3);
+
+private static final Duration FAILURE_HISTORY_RETENTION = Duration.ofMinutes(10);
 
     /** Keyed by node id, so that a crash loop counts although each process has a new incarnation. */
     private final Map<String, FailureHistory> failures = new HashMap<>();
 
     private Map<Long, MemberEntry> previouslyLive = Map.of();
+private OptionalLong lastMinorityNanos = OptionalLong.empty();
 
     /**
      * The recent failures of one node.
@@ -73,13 +78,16 @@ final class MembershipPolicy {
 
         List<MemberEntry> entries = admitMembers(next.getMembersList(), registrations);
         Connectivity connectivity = Connectivity.measure(entries, peers);
-        Map<Long, Availability> liveMembers = new HashMap<>();
+        if (connectivity.controllerInMinority()) {
+lastMinorityNanos = OptionalLong.of(nowNanos);
+}
+Map<Long, Availability> liveMembers = new HashMap<>();
         next.clearMembers();
         for (MemberEntry entry : entries) {
             long incarnation = entry.getMember().getIncarnation();
             boolean registered = registrations.containsKey(incarnation);
             PeerHealth health = peers.apply(incarnation);
-            boolean live = isLive(entry, registered, health, connectivity);
+            boolean live = isLive(entry, registered, health, connectivity, nowNanos);
             if (live) {
                 liveMembers.put(incarnation, getAvailability(entry, registered, health, nowNanos));
             }
@@ -101,18 +109,22 @@ final class MembershipPolicy {
     }
 
     /** A lost session alone never fails a member, because a ZooKeeper outage ends every session. */
-    private static boolean isLive(MemberEntry entry, boolean registered, PeerHealth health, Connectivity connectivity) {
+    private boolean isLive(MemberEntry entry, boolean registered, PeerHealth health, Connectivity connectivity, long nowNanos) {
         return switch (health) {
             case PeerHealth.Alive(Heartbeat heartbeat) ->
                 heartbeat.getStoreHealth() != StoreHealth.UNREACHABLE
                         || (entry.getLive() && !connectivity.storeVerified());
             case PeerHealth.Missing.UNKNOWN -> entry.getLive();
-            case PeerHealth.Missing.SILENT -> entry.getLive() && registered && connectivity.controllerInMinority();
+            case PeerHealth.Missing.SILENT -> entry.getLive() && registered && wasRecentlyInMinority(nowNanos);
             case PeerHealth.Missing.REFUSED -> false;
         };
     }
 
-    private Availability getAvailability(MemberEntry entry, boolean registered, PeerHealth health, long nowNanos) {
+    private boolean wasRecentlyInMinority(long nowNanos) {
+return lastMinorityNanos.isPresent() && nowNanos - lastMinorityNanos.getAsLong() < RECONNECTION_PERIOD.toNanos();
+}
+
+private Availability getAvailability(MemberEntry entry, boolean registered, PeerHealth health, long nowNanos) {
         if (entry.getDraining()) {
             return Availability.DRAINING;
         }

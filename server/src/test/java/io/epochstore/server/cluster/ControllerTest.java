@@ -72,6 +72,19 @@ class ControllerTest {
     }
 
     @Test
+    void controllerThatLeavesMinorityWaitsForRemainingMembersToReconnect() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        failures.put(3L, PeerHealth.Missing.SILENT);
+        runStep();
+        failures.remove(2L);
+
+        runForSeconds(2);
+        assertThat(countContainers(3)).isEqualTo(4);
+        runForSeconds(2);
+        assertThat(countContainers(3)).isZero();
+    }
+
+    @Test
     void lostSessionsAloneMoveNothing() {
         registrations.keySet().retainAll(Set.of(1L));
         assertNothingMoves();

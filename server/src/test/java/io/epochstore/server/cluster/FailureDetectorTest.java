@@ -1,5 +1,6 @@
 package io.epochstore.server.cluster;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.protocol.v1.peer.Heartbeat;
@@ -78,6 +79,17 @@ class FailureDetectorTest {
 
         IntStream.range(0, SilenceTimeout.EPISODE_RETENTION_TICKS).forEach(_ -> isSuspectedAfterSilence(1));
         assertThat(isSuspectedAfterSilence(SilenceTimeout.MIN_TICKS)).isTrue();
+    }
+
+    @Test
+    void partitionedObserverSuspectsAllPeersInOneTick() {
+        detector.onTick();
+        detector.setMonitoredPeers(Stream.of(PEER, PEER + 1).map(incarnation -> Member.newBuilder().setIncarnation(incarnation).build()).toList());
+        sendHeartbeat(PEER + 1, 0);
+
+        IntStream.range(1, SilenceTimeout.MIN_TICKS).forEach(_ -> detector.onTick());
+
+        assertThat(List.of(PEER, PEER + 1)).map(detector::getHealth).containsOnly(PeerHealth.Missing.SILENT);
     }
 
     @Test

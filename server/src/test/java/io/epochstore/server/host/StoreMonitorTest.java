@@ -10,7 +10,7 @@ import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.cluster.ClusterAgent;
-import io.epochstore.simulator.InMemoryObjectStore;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;

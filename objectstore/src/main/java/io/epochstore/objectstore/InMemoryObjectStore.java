@@ -1,15 +1,8 @@
-package io.epochstore.simulator;
+package io.epochstore.objectstore;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
-import io.epochstore.objectstore.ByteRange;
-import io.epochstore.objectstore.ChecksummedBuffer;
-import io.epochstore.objectstore.CreateResult;
-import io.epochstore.objectstore.DeleteResult;
-import io.epochstore.objectstore.ListPage;
-import io.epochstore.objectstore.ObjectContent;
-import io.epochstore.objectstore.ObjectStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
