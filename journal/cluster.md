@@ -37,3 +37,15 @@ takeovers in total and a planned stall p99 of 392 ms, at a load average of about
 - **An abandoned handoff was reported as a permanent error.** On an overloaded machine the handoff call timed out, and
   the target recorded that as a failure to open, with the non-retryable `INTERNAL`. It is the probable cause of the
   subscriptions that stopped in that run. Only corruption is now permanent.
+- **A node stayed healthy while only its PUTs, or one bucket, failed.** Any response reset one timer. Each bucket now has
+  a timer for reads and one for creates. Probing all of them all the time was rejected for its idle PUTs: the nodes that
+  monitor a suspect peer probe on demand, and the controller fails the peer only on that positive proof.
+- **A partitioned controller failed over healthy nodes.** The minority rule counted only peers that had timed out, and
+  they do so at different ticks. Three nodes never showed it; with 60, a stalled controller caused 45 takeovers for its 5
+  containers. Overdue peers are now suspected together, and the rule holds for 3 s longer while they reconnect.
+
+## Distributing the assignment
+
+Every node reread the whole assignment and all registrations at each change, and each write refreshed every
+container's hint. A znode for each container was rejected without being built: a failover would not be one
+compare-and-set. A write now also stores its delta in a second znode, and refreshes only the entries that it changes.

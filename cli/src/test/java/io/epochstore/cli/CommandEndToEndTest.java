@@ -1,36 +1,36 @@
 package io.epochstore.cli;
 
-import java.util.List;
-import io.epochstore.objectstore.s3.S3Stores;
-import io.epochstore.objectstore.s3.StoreUri;
-import io.epochstore.core.layout.ClusterRecord;
-import io.epochstore.runtime.SystemEnvironment;
-import java.net.InetSocketAddress;
-import io.netty.buffer.ByteBufAllocator;
-import com.google.common.collect.Lists;
-import io.epochstore.objectstore.ByteRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpServer;
 import io.epochstore.client.SegmentInfo;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.ByteArrayInputStream;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -195,10 +195,8 @@ class CommandEndToEndTest {
     @Test
     void refusesUnformattedOrMissingBucket() {
         String storeUri = cluster.processes().getStoreUri();
-        
-runNode(
-                        storeUri.replace("?", "/unformatted?"))
-                .assertFailure(ErrorReporter.EXIT_FAILURE, "not formatted");
+
+        runNode(storeUri.replace("?", "/unformatted?")).assertFailure(ErrorReporter.EXIT_FAILURE, "not formatted");
         runMain(new byte[0], "format", "--containers=1", "--store", storeUri.replace("s3://", "s3://absent-"))
                 .assertFailure(ErrorReporter.EXIT_FAILURE, "does not exist");
     }
@@ -209,28 +207,40 @@ runNode(
                 .map(prefix -> cluster.processes().getStoreUri().replace("?", prefix))
                 .toList();
         for (List<String> store : Lists.partition(buckets, 2)) {
-            assertThat(runMain(new byte[0], "format", "--containers=1", "--store", String.join(",", store)).exitCode()).isZero();
+            assertThat(runMain(new byte[0], "format", "--containers=1", "--store", String.join(",", store))
+                            .exitCode())
+                    .isZero();
         }
 
-        runNode(buckets.getFirst() + "," + buckets.getLast()).assertFailure(ErrorReporter.EXIT_FAILURE, "bucket 2 of 2 belongs to cluster");
+        runNode(buckets.getFirst() + "," + buckets.getLast())
+                .assertFailure(ErrorReporter.EXIT_FAILURE, "bucket 2 of 2 belongs to cluster");
     }
 
     @Test
     void nodeRefusesStoreThatAcceptsEveryPut() throws IOException {
         byte[] clusterRecord;
-        try (S3Stores stores = S3Stores.open(StoreUri.parseList(cluster.processes().getStoreUri()), SystemEnvironment.create(), ByteBufAllocator.DEFAULT, "test")) {
-            clusterRecord = stores.getStore().readBytes(ClusterRecord.KEY, ByteRange.all()).orElseThrow();
+        try (S3Stores stores = S3Stores.open(
+                StoreUri.parseList(cluster.processes().getStoreUri()),
+                SystemEnvironment.create(),
+                ByteBufAllocator.DEFAULT,
+                "test")) {
+            clusterRecord = stores.getStore()
+                    .readBytes(ClusterRecord.KEY, ByteRange.all())
+                    .orElseThrow();
         }
-        HttpServer store = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
-            try (exchange) {
-                exchange.getRequestBody().readAllBytes();
-                exchange.sendResponseHeaders(200, clusterRecord.length);
-                exchange.getResponseBody().write(clusterRecord);
-            }
-        });
+        HttpServer store =
+                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
+                    try (exchange) {
+                        exchange.getRequestBody().readAllBytes();
+                        exchange.sendResponseHeaders(200, clusterRecord.length);
+                        exchange.getResponseBody().write(clusterRecord);
+                    }
+                });
         store.start();
         try {
-            runNode("s3://bucket?endpoint=http://127.0.0.1:" + store.getAddress().getPort()).assertFailure(ErrorReporter.EXIT_FAILURE, "does not enforce create-if-absent");
+            runNode("s3://bucket?endpoint=http://127.0.0.1:"
+                            + store.getAddress().getPort())
+                    .assertFailure(ErrorReporter.EXIT_FAILURE, "does not enforce create-if-absent");
         } finally {
             store.stop(0);
         }

@@ -1,6 +1,5 @@
 package io.epochstore.cli;
 
-import io.epochstore.protocol.Routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -11,6 +10,7 @@ import io.epochstore.client.SegmentOutputStream;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.client.Subscription;
 import io.epochstore.harness.cluster.LocalNode;
+import io.epochstore.protocol.Routing;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -83,8 +83,13 @@ class FailoverEndToEndTest {
     @Test
     void continuesWhileControllerIsPaused() throws Exception {
         String controllerId = client.getAdmin().getTopology().join().getControllerNodeId();
-        client.getAdmin().moveContainer(Routing.getContainerOfSegment(segmentId), controllerId).join();
-        LocalNode controller = cluster.processes().getNodes().stream().filter(node -> node.getId().equals(controllerId)).findFirst().orElseThrow();
+        client.getAdmin()
+                .moveContainer(Routing.getContainerOfSegment(segmentId), controllerId)
+                .join();
+        LocalNode controller = cluster.processes().getNodes().stream()
+                .filter(node -> node.getId().equals(controllerId))
+                .findFirst()
+                .orElseThrow();
         try {
             verifyTrafficThrough(controller::pause);
         } finally {
@@ -92,7 +97,8 @@ class FailoverEndToEndTest {
         }
 
         cluster.waitUntilHealthy();
-        RunningCluster.waitUntil(() -> !client.getAdmin().getTopology().join().getControllerNodeId().equals(controllerId));
+        RunningCluster.waitUntil(() ->
+                !client.getAdmin().getTopology().join().getControllerNodeId().equals(controllerId));
     }
 
     @Test

@@ -67,7 +67,7 @@ final class ContainerAppendQueue {
     /** Moves appends into {@code batch}, if {@code sender} is still this queue's stream. Returns whether more remain. */
     boolean fillBatch(AppendStream sender, AppendBatch batch) {
         if (!sender.equals(stream) || !awaitingRetry.isEmpty() || isRedirected()) {
-return false;
+            return false;
         }
         while (!unsent.isEmpty()) {
             if (!batch.hasRoom(unsent.element().payload.size())) {
@@ -107,8 +107,8 @@ return false;
             next = earlyReplies.isEmpty() ? null : earlyReplies.remove(firstInFlightSerial);
         }
         if (inFlight.isEmpty() && isRedirected()) {
-onRouteChange();
-} else if (inFlight.isEmpty() && !awaitingRetry.isEmpty()) {
+            onRouteChange();
+        } else if (inFlight.isEmpty() && !awaitingRetry.isEmpty()) {
             retryAfterBackoff();
         }
     }
@@ -183,7 +183,9 @@ onRouteChange();
     }
 
     private boolean isRedirected() {
-        return route.isHandoffPending() && stream != null && !stream.getAddress().equals(route.getAddress());
+        return route.isHandoffPending()
+                && stream != null
+                && !stream.getAddress().equals(route.getAddress());
     }
 
     private void onRouteChange() {

@@ -25,7 +25,7 @@ final class ContainerRoute extends Destination {
     void offerRoute(Route route) {
         if (isNewer(route)) {
             handoffPending = false;
-servingRoute = route.getServing() ? route : servingRoute;
+            servingRoute = route.getServing() ? route : servingRoute;
             publishAddress(route.getAddress());
         }
     }
@@ -43,7 +43,7 @@ servingRoute = route.getServing() ? route : servingRoute;
             return;
         }
         handoffPending = isNewer(redirect);
-if (!isNewer(redirect)) {
+        if (!isNewer(redirect)) {
             setAddress(servingRoute == null ? null : servingRoute.getAddress());
         } else if (!redirect.getAddress().equals(failedAddress)) {
             publishAddress(redirect.getAddress());

@@ -1,6 +1,5 @@
 package io.epochstore.server;
 
-import java.util.concurrent.CompletableFuture;
 import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStore;
@@ -32,6 +31,7 @@ import io.grpc.BindableService;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +45,7 @@ public final class Node implements AutoCloseable {
     private final HostContext context;
     private final ContainerHost host;
     private final ClusterAgent agent;
-private final CompletableFuture<Void> warmUp;
+    private final CompletableFuture<Void> warmUp;
     private final List<BindableService> services;
 
     /** Guarded by this. */
@@ -58,7 +58,7 @@ private final CompletableFuture<Void> warmUp;
                 config.bindAddress(), config.security(), config.limits(), clusterId, eventLoops, allocator);
         Environment environment = SystemEnvironment.create(eventLoops::newSerialExecutor);
         Scheduler scheduler = environment.scheduler();
-this.warmUp = WarmUp.startWarmUp(environment, allocator);
+        this.warmUp = WarmUp.startWarmUp(environment, allocator);
         Member self = config.createMember(server.resolvePort(), environment.random());
 
         var storeMonitor = new StoreMonitor(buckets, scheduler);
@@ -100,7 +100,7 @@ this.warmUp = WarmUp.startWarmUp(environment, allocator);
         try {
             node.server.startServices(node.services);
             node.context.scheduler().await(node.warmUp);
-node.agent.start();
+            node.agent.start();
             node.context.coordinator().start();
             return node;
         } catch (RuntimeException failure) {

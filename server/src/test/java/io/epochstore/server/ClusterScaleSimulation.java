@@ -1,35 +1,35 @@
 package io.epochstore.server;
 
-import io.epochstore.client.SegmentWriter;
-import java.util.List;
-import java.util.stream.Collectors;
-import com.google.common.collect.Iterables;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.Random;
-import org.junit.jupiter.api.io.TempDir;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.nio.file.Path;
-import io.epochstore.protocol.v1.Route;
-import io.epochstore.protocol.v1.NodeDescription;
-import java.util.Collections;
-import com.google.common.base.Stopwatch;
-import io.epochstore.client.AppendResult;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.epochstore.client.AppendResult;
+import io.epochstore.client.SegmentWriter;
+import io.epochstore.protocol.v1.NodeDescription;
+import io.epochstore.protocol.v1.Route;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.management.JMException;
 import javax.management.MBeanServer;
 import javax.management.ObjectName;
 import org.apache.zookeeper.server.ServerMetrics;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs hundreds of nearly idle nodes, ZooKeeper and a client in one JVM, on loopback sockets and an in-memory store, and
@@ -40,7 +40,8 @@ class ClusterScaleSimulation {
     private static final int CONTAINER_COUNT = Integer.getInteger("simulation.containerCount", 4096);
     private static final int RESTARTED_NODE_COUNT = Math.min(60, NODE_COUNT);
 
-    private final UnixOperatingSystemMXBean process = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    private final UnixOperatingSystemMXBean process =
+            (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     private final List<SegmentWriter> writers = new ArrayList<>();
     private final long[] segmentLengths = new long[CONTAINER_COUNT];
     private TestCluster cluster;
@@ -57,7 +58,8 @@ class ClusterScaleSimulation {
                     .map(CompletableFuture::join)
                     .toList());
             measureEvent("settling", () -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(22)));
-            assertThat(measureEvent("idle", () -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5)))).isZero();
+            assertThat(measureEvent("idle", () -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5))))
+                    .isZero();
             checkConnectionCounts();
 
             measureEvent("rolling restart of " + RESTARTED_NODE_COUNT + " nodes", this::restartNodes);
@@ -75,7 +77,9 @@ class ClusterScaleSimulation {
         long watchCount = readZooKeeperAttribute("name0=*,name1=InMemoryDataTree", "WatchCount");
         long sessionCount = readZooKeeperAttribute("name0=*", "NumAliveConnections");
         long descriptorCount = process.getOpenFileDescriptorCount();
-        System.out.printf("RESULT %d ZooKeeper connections, %d watches, %d file descriptors%n", sessionCount, watchCount, descriptorCount);
+        System.out.printf(
+                "RESULT %d ZooKeeper connections, %d watches, %d file descriptors%n",
+                sessionCount, watchCount, descriptorCount);
         assertThat(sessionCount).isEqualTo(NODE_COUNT);
         assertThat(watchCount).isLessThanOrEqualTo(3L * NODE_COUNT);
         assertThat(descriptorCount).isLessThan(500 + 25L * NODE_COUNT);
@@ -123,7 +127,9 @@ class ClusterScaleSimulation {
 
     private void startNodeAndAwaitLoad(String nodeId) {
         cluster.startNode(nodeId);
-        waitUntil(nodeId + " serves a container", () -> cluster.getNodeReport(nodeId).getContainersCount() > 0);
+        waitUntil(
+                nodeId + " serves a container",
+                () -> cluster.getNodeReport(nodeId).getContainersCount() > 0);
     }
 
     private void closeNodes(Set<String> nodeIds) {
@@ -140,7 +146,9 @@ class ClusterScaleSimulation {
     }
 
     private void appendToContainers(int[] containerIds) {
-        List<CompletableFuture<AppendResult>> results = IntStream.of(containerIds).mapToObj(containerId -> writers.get(containerId).append(new byte[1])).toList();
+        List<CompletableFuture<AppendResult>> results = IntStream.of(containerIds)
+                .mapToObj(containerId -> writers.get(containerId).append(new byte[1]))
+                .toList();
         for (int index = 0; index < containerIds.length; index++) {
             assertThat(results.get(index).join().offset()).isEqualTo(segmentLengths[containerIds[index]]++);
         }
@@ -157,12 +165,15 @@ class ClusterScaleSimulation {
     }
 
     private long sumEpochs() {
-        return cluster.getTopology().getRoutesList().stream().mapToLong(Route::getEpoch).sum();
+        return cluster.getTopology().getRoutesList().stream()
+                .mapToLong(Route::getEpoch)
+                .sum();
     }
 
     private static long readZooKeeperAttribute(String properties, String attribute) throws JMException {
         MBeanServer server = ManagementFactory.getPlatformMBeanServer();
-        ObjectName name = Iterables.getOnlyElement(server.queryNames(new ObjectName("org.apache.ZooKeeperService:" + properties), null));
+        ObjectName name = Iterables.getOnlyElement(
+                server.queryNames(new ObjectName("org.apache.ZooKeeperService:" + properties), null));
         return ((Number) server.getAttribute(name, attribute)).longValue();
     }
 }

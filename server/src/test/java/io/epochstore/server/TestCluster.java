@@ -1,12 +1,8 @@
 package io.epochstore.server;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.core.container.ContainerConfig;
@@ -14,6 +10,7 @@ import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
@@ -25,15 +22,12 @@ import io.epochstore.protocol.v1.Route;
 import io.epochstore.server.rpc.ListenerLimits;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.ZooKeeperSecurity;
-import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
-import io.epochstore.objectstore.InMemoryObjectStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -46,7 +40,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -65,7 +62,7 @@ final class TestCluster implements AutoCloseable {
     private final Set<String> corruptKeys = ConcurrentHashMap.newKeySet();
     private final Queue<String> rejectedReads = new LinkedBlockingQueue<>();
     private final Map<String, CompletableFuture<Boolean>> eventLoopStalls = new ConcurrentHashMap<>();
-private final int eventLoopCount;
+    private final int eventLoopCount;
     private final EpochstoreClient client;
     private final TestEnsemble zooKeeper;
 
@@ -122,7 +119,8 @@ private final int eventLoopCount;
     /** Creates a segment in {@code containerId} and returns its id. */
     long createSegment(int containerId) {
         String name = Stream.generate(() -> UUID.randomUUID().toString())
-                .filter(candidate -> Routing.getContainerOfName(candidate, clusterRecord.containerCount()) == containerId)
+                .filter(candidate ->
+                        Routing.getContainerOfName(candidate, clusterRecord.containerCount()) == containerId)
                 .findFirst()
                 .orElseThrow();
         return client.createSegment(name).join().segmentId();
@@ -134,7 +132,8 @@ private final int eventLoopCount;
                 zooKeeper.getConnectString(),
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
                 null,
-                null, eventLoopCount,
+                null,
+                eventLoopCount,
                 ListenerSecurity.NONE,
                 ZooKeeperSecurity.NONE,
                 ListenerLimits.DEFAULT,
@@ -172,8 +171,6 @@ private final int eventLoopCount;
         }
         zooKeeper.close();
     }
-
-    
 
     /** One node's connection to the store. */
     private final class NodeStore implements ObjectStore {
@@ -215,7 +212,7 @@ private final int eventLoopCount;
         @Override
         public OptionalLong estimateTimeMillis() {
             Optional.ofNullable(eventLoopStalls.get(nodeId)).ifPresent(CompletableFuture::join);
-return store.estimateTimeMillis();
+            return store.estimateTimeMillis();
         }
 
         private ObjectStore connectToStore() {

@@ -1,21 +1,21 @@
 package io.epochstore.server;
 
-import java.net.ServerSocket;
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.util.Optional;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
-import java.util.stream.Collectors;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.nio.file.Path;
-import com.google.common.net.HostAndPort;
-import com.google.common.io.Closer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** One or more ZooKeeper servers in this JVM, which keep their ports across restarts. */
 final class TestEnsemble implements AutoCloseable {
@@ -46,7 +46,10 @@ final class TestEnsemble implements AutoCloseable {
                 ? EmbeddedZooKeeper.Ensemble.STANDALONE
                 : new EmbeddedZooKeeper.Ensemble(index + 1, quorumAddresses);
         try {
-            servers.put(index, EmbeddedZooKeeper.start(addresses.get(index), directory.resolve("zookeeper-" + index), ensemble, Optional.empty()));
+            servers.put(
+                    index,
+                    EmbeddedZooKeeper.start(
+                            addresses.get(index), directory.resolve("zookeeper-" + index), ensemble, Optional.empty()));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
@@ -68,13 +71,15 @@ final class TestEnsemble implements AutoCloseable {
     }
 
     private static int reservePort(Closer sockets) throws IOException {
-return sockets.register(new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))).getLocalPort();
-}
+        return sockets.register(new ServerSocket(0, 1, InetAddress.ofLiteral(HOST)))
+                .getLocalPort();
+    }
 
-/** A server starts only once it has a quorum, so all start concurrently. */
+    /** A server starts only once it has a quorum, so all start concurrently. */
     private void startServers() {
         IntStream.range(0, addresses.size())
-                .mapToObj(index -> CompletableFuture.runAsync(() -> startServer(index), Thread.ofPlatform().daemon()::start))
+                .mapToObj(index -> CompletableFuture.runAsync(
+                        () -> startServer(index), Thread.ofPlatform().daemon()::start))
                 .toList()
                 .forEach(CompletableFuture::join);
     }

@@ -1,11 +1,11 @@
 package io.epochstore.simulator;
 
-import io.epochstore.objectstore.InMemoryObjectStore;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;

@@ -1,13 +1,13 @@
 package io.epochstore.core.fsck;
 
-import com.google.common.math.LongMath;
-import io.epochstore.core.metadata.SegmentRow;
 import static io.epochstore.core.fsck.ContainerInspector.PAGE_SIZE;
 
+import com.google.common.math.LongMath;
 import io.epochstore.core.layout.PackKey;
 import io.epochstore.core.metadata.ExtentRow;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.metadata.PackRow;
+import io.epochstore.core.metadata.SegmentRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +39,11 @@ final class ExtentCheck {
     }
 
     private void verifySegment(long segmentId) {
-        Optional<Page> next = readPage(segmentId, inspector.drawSample(options.historyRowFraction()) ? 0 : inspector.runQuery(version -> findLastHistoryOffset(version.metadata(), segmentId)));
+        Optional<Page> next = readPage(
+                segmentId,
+                inspector.drawSample(options.historyRowFraction())
+                        ? 0
+                        : inspector.runQuery(version -> findLastHistoryOffset(version.metadata(), segmentId)));
         while (next.isPresent()) {
             Page page = next.get();
             long endOffset = verifyContiguity(segmentId, page);
@@ -70,7 +74,8 @@ final class ExtentCheck {
         long highOffset = row.map(SegmentRow::length).orElse(0L);
         while (lowOffset < highOffset) {
             long middleOffset = LongMath.mean(lowOffset, highOffset);
-            Optional<ExtentRow> history = metadata.findExtent(segmentId, middleOffset).filter(extent -> extent.chunk().epoch() < options.firstEpoch());
+            Optional<ExtentRow> history = metadata.findExtent(segmentId, middleOffset)
+                    .filter(extent -> extent.chunk().epoch() < options.firstEpoch());
             if (history.isPresent()) {
                 historyOffset = history.get().startOffset();
                 lowOffset = history.get().getEndOffset();

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.core.layout.Format;
 
 /**
- * How much of the store a check reads. 
+ * How much of the store a check reads.
  *
  * @param payloadFraction the share of checked chunks whose payload is read and verified, beyond the header or footer
  * @param firstEpoch objects of earlier epochs are not listed, and their records and seals are not checked
@@ -27,7 +27,10 @@ public record FsckOptions(double payloadFraction, long firstEpoch, double histor
                 historyFraction >= 0 && historyFraction <= 1,
                 "history fraction %s is not between 0 and 1",
                 historyFraction);
-        checkArgument(historyRowFraction >= 0 && historyRowFraction <= 1, "history row fraction %s is not between 0 and 1", historyRowFraction);
+        checkArgument(
+                historyRowFraction >= 0 && historyRowFraction <= 1,
+                "history row fraction %s is not between 0 and 1",
+                historyRowFraction);
     }
 
     /** Creates options that read every table row. */

@@ -42,7 +42,10 @@ final class SystemChunkCheck {
     /** Returns whether all table chunks are intact. */
     boolean verifyTables() {
         return inspector.verifyAll(
-                inspector.getVersion().journal().tables().stream().filter(table -> table.key().epoch() >= options.firstEpoch() || inspector.drawSample(options.historyRowFraction())).toList(),
+                inspector.getVersion().journal().tables().stream()
+                        .filter(table -> table.key().epoch() >= options.firstEpoch()
+                                || inspector.drawSample(options.historyRowFraction()))
+                        .toList(),
                 this::verifyTableChunk,
                 (_, table) -> inspector.isLiveTable(table.key().format()));
     }

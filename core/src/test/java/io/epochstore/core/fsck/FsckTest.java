@@ -127,8 +127,8 @@ class FsckTest {
         assertThat(footersOnly.verifiedBytes()).isZero();
         assertThat(footersOnly.missingObjects()).isOne();
         assertThat(sample.runFsck(new FsckOptions(1, 2, 0)).problems()).isEmpty();
-assertThat(sample.runFsck(new FsckOptions(1, 2, 0, 0)).problems()).isEmpty();
-assertThat(sample.runFsck(new FsckOptions(1, 1, 0, 0)).problems()).isNotEmpty();
+        assertThat(sample.runFsck(new FsckOptions(1, 2, 0, 0)).problems()).isEmpty();
+        assertThat(sample.runFsck(new FsckOptions(1, 1, 0, 0)).problems()).isNotEmpty();
     }
 
     private static FsckReport assertSingleProblem(SampleStore store, Problem.Type type, String subject) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.objectstore.CreateResult;
-import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.InMemoryObjectStore;
+import io.epochstore.objectstore.ObjectStore;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -29,7 +29,7 @@ public final class StoreCheck {
 
     private static final double SAMPLED_HISTORY_CHUNKS = 2000;
     private static final double SAMPLED_HISTORY_ROWS = 2_000_000;
-private static final int MAX_EXAMPLES = 20;
+    private static final int MAX_EXAMPLES = 20;
 
     private final BenchmarkStore store;
     private final Workload workload;
@@ -63,7 +63,7 @@ private static final int MAX_EXAMPLES = 20;
                 PAYLOAD_FRACTION,
                 BenchmarkStore.getFirstRunEpoch(workload),
                 Math.min(1, SAMPLED_HISTORY_CHUNKS / Math.min(historyChunks, SAMPLED_HISTORY_ROWS)),
-Math.min(1, SAMPLED_HISTORY_ROWS / historyChunks)));
+                Math.min(1, SAMPLED_HISTORY_ROWS / historyChunks)));
         violations.addAll(new Violations.Summary(
                 Map.of(
                         ViolationKind.LEAKED_OBJECT, report.leakedObjects() + report.unknownObjects(),

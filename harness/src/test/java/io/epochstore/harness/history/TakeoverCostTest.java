@@ -1,33 +1,33 @@
 package io.epochstore.harness.history;
 
-import java.util.UUID;
-import io.epochstore.simulator.SimulatedObjectStore;
-import java.util.List;
-import io.epochstore.runtime.Scheduler;
-import io.epochstore.core.api.TakeoverHint;
-import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
-import io.epochstore.simulator.StoreFault;
-import io.epochstore.core.container.ContainerConfig;
-import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.layout.ClusterRecord;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import io.epochstore.core.api.Container;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
-import io.epochstore.simulator.TrackingAllocator;
-import io.epochstore.runtime.Environment;
-import java.util.concurrent.atomic.AtomicReference;
-import io.epochstore.core.container.ContainerRuntime;
-import io.epochstore.core.api.ContainerStatus;
-import io.epochstore.simulator.Simulation;
-import io.epochstore.core.layout.Checksums;
-import io.epochstore.core.api.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Append;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.core.container.ContainerRuntime;
+import io.epochstore.core.layout.Checksums;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.simulator.SimulatedObjectStore;
+import io.epochstore.simulator.Simulation;
+import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
+import io.epochstore.simulator.TrackingAllocator;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /**
  * Counts what a whole container needs from its assignment until it acknowledges an append, on real table rows. With a
@@ -45,10 +45,17 @@ class TakeoverCostTest {
     @Test
     void historyAddsAtMostTwentyPercent() {
         Costs small = measureTakeovers(1_000, FLEET_SEGMENT_COUNT, 0);
-        Costs large = measureTakeovers(Integer.getInteger("epochstore.takeover.chunks", 5_800_000), FLEET_SEGMENT_COUNT, 0);
+        Costs large =
+                measureTakeovers(Integer.getInteger("epochstore.takeover.chunks", 5_800_000), FLEET_SEGMENT_COUNT, 0);
 
-        assertAtMost(large.failover(), small.failover().roundTripCount() * 12 / 10, small.failover().requestCount() * 12 / 10);
-        assertAtMost(large.handoff(), small.handoff().roundTripCount() * 12 / 10, small.handoff().requestCount() * 12 / 10);
+        assertAtMost(
+                large.failover(),
+                small.failover().roundTripCount() * 12 / 10,
+                small.failover().requestCount() * 12 / 10);
+        assertAtMost(
+                large.handoff(),
+                small.handoff().roundTripCount() * 12 / 10,
+                small.handoff().requestCount() * 12 / 10);
     }
 
     @Test
@@ -63,7 +70,10 @@ class TakeoverCostTest {
     void oneHundredFailedTakeoversAddNoCost() {
         Cost first = measureTakeovers(1_000, FLEET_SEGMENT_COUNT, 0).failover();
 
-        assertAtMost(measureTakeovers(1_000, FLEET_SEGMENT_COUNT, 100).failover(), first.roundTripCount(), first.requestCount());
+        assertAtMost(
+                measureTakeovers(1_000, FLEET_SEGMENT_COUNT, 100).failover(),
+                first.roundTripCount(),
+                first.requestCount());
     }
 
     private static void assertAtMost(Cost cost, long maxRoundTrips, long maxRequests) {
@@ -79,7 +89,9 @@ class TakeoverCostTest {
             result.set(new Costs(scenario.measureFailover(failedTakeoverCount), scenario.measureHandoff()));
             scenario.owner.close();
         });
-        System.out.printf("%d chunks, %d segments, %d failed takeovers: %s%n", chunkCount, segmentCount, failedTakeoverCount, result.get());
+        System.out.printf(
+                "%d chunks, %d segments, %d failed takeovers: %s%n",
+                chunkCount, segmentCount, failedTakeoverCount, result.get());
         return result.get();
     }
 
@@ -100,14 +112,28 @@ class TakeoverCostTest {
             scheduler = environment.scheduler();
             store = new SimulatedObjectStore(simulation);
             store.setLatencyModel(_ -> ROUND_TRIP);
-            List<String> names = IntStream.range(0, segmentCount).mapToObj(index -> "truck-" + index).toList();
+            List<String> names = IntStream.range(0, segmentCount)
+                    .mapToObj(index -> "truck-" + index)
+                    .toList();
             long nowMillis = environment.clock().currentTimeMillis();
-            var history = new History(new HistoryPlan(1, cluster.clusterId(), 1, chunkCount, nowMillis - Duration.ofDays(730).toMillis(), nowMillis, "s3://bucket", names));
+            var history = new History(new HistoryPlan(
+                    1,
+                    cluster.clusterId(),
+                    1,
+                    chunkCount,
+                    nowMillis - Duration.ofDays(730).toMillis(),
+                    nowMillis,
+                    "s3://bucket",
+                    names));
             HistoryPreloader.preload(history, store.getBackingStore(), environment);
             owner = createContainer("first");
             scheduler.await(owner.open(TakeoverHint.NONE));
             writer = new WriterKey(history.getSegments().getLast().id(), new UUID(1, 1));
-            generation = scheduler.await(owner.openWriters(List.of(writer))).getFirst().getOrThrow().generation();
+            generation = scheduler
+                    .await(owner.openWriters(List.of(writer)))
+                    .getFirst()
+                    .getOrThrow()
+                    .generation();
         }
 
         Cost measureFailover(int failedTakeoverCount) {
@@ -165,14 +191,32 @@ class TakeoverCostTest {
         private void appendSerially(int appendCount) {
             byte[] payload = new byte[1];
             for (int index = 0; index < appendCount; index++) {
-                var append = new Append(writer.segmentId(), writer.writerId(), generation, ++sequence, 0, Append.ANY_OFFSET, Checksums.computeCrc32c(payload, 0, payload.length), Unpooled.wrappedBuffer(payload));
-                assertThat(scheduler.await(owner.append(List.of(append), () -> {})).getFirst()).isInstanceOf(Outcome.Success.class);
+                var append = new Append(
+                        writer.segmentId(),
+                        writer.writerId(),
+                        generation,
+                        ++sequence,
+                        0,
+                        Append.ANY_OFFSET,
+                        Checksums.computeCrc32c(payload, 0, payload.length),
+                        Unpooled.wrappedBuffer(payload));
+                assertThat(scheduler
+                                .await(owner.append(List.of(append), () -> {}))
+                                .getFirst())
+                        .isInstanceOf(Outcome.Success.class);
             }
         }
 
         private Container createContainer(String nodeId) {
             var allocator = new TrackingAllocator();
-            return new ContainerRuntime(environment, store.connect(nodeId, environment, allocator), allocator, cluster, nodeId, ContainerConfig.DEFAULT).createContainer(0);
+            return new ContainerRuntime(
+                            environment,
+                            store.connect(nodeId, environment, allocator),
+                            allocator,
+                            cluster,
+                            nodeId,
+                            ContainerConfig.DEFAULT)
+                    .createContainer(0);
         }
     }
 }

@@ -62,7 +62,9 @@ final class FailureDetector {
 
     void onTick() {
         timeout.onTick();
-        List<PeerMonitor> alive = monitors.values().stream().filter(monitor -> monitor.health instanceof PeerHealth.Alive).toList();
+        List<PeerMonitor> alive = monitors.values().stream()
+                .filter(monitor -> monitor.health instanceof PeerHealth.Alive)
+                .toList();
         monitors.values().forEach(PeerMonitor::onTick);
         if (alive.stream().anyMatch(monitor -> monitor.health.isFailed())) {
             suspectOverdueMajority(alive);
@@ -74,7 +76,9 @@ final class FailureDetector {
      * it is in the minority, before it fails over the first of them.
      */
     private void suspectOverdueMajority(List<PeerMonitor> peers) {
-        List<PeerMonitor> overdue = peers.stream().filter(monitor -> 2 * monitor.silentTicks > timeout.getTicks()).toList();
+        List<PeerMonitor> overdue = peers.stream()
+                .filter(monitor -> 2 * monitor.silentTicks > timeout.getTicks())
+                .toList();
         if (2 * overdue.size() > peers.size()) {
             overdue.forEach(monitor -> monitor.setMissing(PeerHealth.Missing.SILENT));
         }

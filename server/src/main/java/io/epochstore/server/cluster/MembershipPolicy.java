@@ -1,6 +1,5 @@
 package io.epochstore.server.cluster;
 
-import java.util.OptionalLong;
 import com.google.common.collect.Maps;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Heartbeat;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
 
 /** The controller's rules for admitting, failing and removing members. Not thread-safe. */
@@ -21,15 +21,15 @@ final class MembershipPolicy {
     private static final Duration INITIAL_PROBATION = Duration.ofSeconds(5);
     private static final int MAX_PROBATION_DOUBLINGS = 6;
     /** After a partition, peers reconnect one by one over the detector's 2 s retry interval. */
-private static final Duration RECONNECTION_PERIOD = Duration.ofSeconds(3);
+    private static final Duration RECONNECTION_PERIOD = Duration.ofSeconds(3);
 
-private static final Duration FAILURE_HISTORY_RETENTION = Duration.ofMinutes(10);
+    private static final Duration FAILURE_HISTORY_RETENTION = Duration.ofMinutes(10);
 
     /** Keyed by node id, so that a crash loop counts although each process has a new incarnation. */
     private final Map<String, FailureHistory> failures = new HashMap<>();
 
     private Map<Long, MemberEntry> previouslyLive = Map.of();
-private OptionalLong lastMinorityNanos = OptionalLong.empty();
+    private OptionalLong lastMinorityNanos = OptionalLong.empty();
 
     /**
      * The recent failures of one node.
@@ -79,9 +79,9 @@ private OptionalLong lastMinorityNanos = OptionalLong.empty();
         List<MemberEntry> entries = admitMembers(next.getMembersList(), registrations);
         Connectivity connectivity = Connectivity.measure(entries, peers);
         if (connectivity.controllerInMinority()) {
-lastMinorityNanos = OptionalLong.of(nowNanos);
-}
-Map<Long, Availability> liveMembers = new HashMap<>();
+            lastMinorityNanos = OptionalLong.of(nowNanos);
+        }
+        Map<Long, Availability> liveMembers = new HashMap<>();
         next.clearMembers();
         for (MemberEntry entry : entries) {
             long incarnation = entry.getMember().getIncarnation();
@@ -109,7 +109,8 @@ Map<Long, Availability> liveMembers = new HashMap<>();
     }
 
     /** A lost session alone never fails a member, because a ZooKeeper outage ends every session. */
-    private boolean isLive(MemberEntry entry, boolean registered, PeerHealth health, Connectivity connectivity, long nowNanos) {
+    private boolean isLive(
+            MemberEntry entry, boolean registered, PeerHealth health, Connectivity connectivity, long nowNanos) {
         return switch (health) {
             case PeerHealth.Alive(Heartbeat heartbeat) ->
                 heartbeat.getStoreHealth() != StoreHealth.UNREACHABLE
@@ -121,10 +122,11 @@ Map<Long, Availability> liveMembers = new HashMap<>();
     }
 
     private boolean wasRecentlyInMinority(long nowNanos) {
-return lastMinorityNanos.isPresent() && nowNanos - lastMinorityNanos.getAsLong() < RECONNECTION_PERIOD.toNanos();
-}
+        return lastMinorityNanos.isPresent()
+                && nowNanos - lastMinorityNanos.getAsLong() < RECONNECTION_PERIOD.toNanos();
+    }
 
-private Availability getAvailability(MemberEntry entry, boolean registered, PeerHealth health, long nowNanos) {
+    private Availability getAvailability(MemberEntry entry, boolean registered, PeerHealth health, long nowNanos) {
         if (entry.getDraining()) {
             return Availability.DRAINING;
         }

@@ -1,26 +1,26 @@
 package io.epochstore.server.host;
 
-import io.epochstore.core.api.RetentionPolicy;
-import io.epochstore.core.layout.ClusterRecord;
-import io.epochstore.core.container.ContainerRuntime;
-import io.epochstore.core.container.ContainerConfig;
-import java.util.ArrayList;
-import java.util.List;
-import io.epochstore.core.layout.Checksums;
-import io.epochstore.core.api.WriterKey;
-import java.util.UUID;
-import io.epochstore.core.api.RangeRead;
+import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
-import io.netty.buffer.ByteBufAllocator;
-import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.Outcome;
-import java.util.concurrent.CompletableFuture;
-import io.epochstore.runtime.Environment;
-import io.netty.buffer.Unpooled;
-import io.epochstore.runtime.Scheduler;
+import io.epochstore.core.api.RangeRead;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.core.container.ContainerRuntime;
+import io.epochstore.core.layout.Checksums;
+import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.objectstore.InMemoryObjectStore;
-import io.epochstore.core.api.Append;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs a container through a failover and a handoff on a private in-memory store, so that a node loads and links that
@@ -37,7 +37,8 @@ public final class WarmUp {
     private WarmUp(Environment environment, ByteBufAllocator allocator) {
         this.scheduler = environment.scheduler();
         var cluster = new ClusterRecord(new UUID(0, 0), 1, List.of("warm-up"));
-        this.factory = new ContainerRuntime(environment, new InMemoryObjectStore(), allocator, cluster, "warm-up", ContainerConfig.DEFAULT);
+        this.factory = new ContainerRuntime(
+                environment, new InMemoryObjectStore(), allocator, cluster, "warm-up", ContainerConfig.DEFAULT);
     }
 
     /** Starts the warm-up in a task of {@code environment}. It has released its memory when the result completes. */
@@ -48,9 +49,15 @@ public final class WarmUp {
     private void runTakeovers() {
         Container first = factory.createContainer(0);
         scheduler.await(first.open(TakeoverHint.NONE));
-        long segmentId = scheduler.await(first.createSegment("warm-up", RetentionPolicy.KEEP_ALL, 0)).segmentId();
+        long segmentId = scheduler
+                .await(first.createSegment("warm-up", RetentionPolicy.KEEP_ALL, 0))
+                .segmentId();
         var writer = new WriterKey(segmentId, new UUID(0, 1));
-        long generation = scheduler.await(first.openWriters(List.of(writer))).getFirst().getOrThrow().generation();
+        long generation = scheduler
+                .await(first.openWriters(List.of(writer)))
+                .getFirst()
+                .getOrThrow()
+                .generation();
         appendAndRead(first, writer, generation);
         first.close();
 
@@ -71,7 +78,15 @@ public final class WarmUp {
         int crc32c = Checksums.computeCrc32c(payload, 0, payload.length);
         List<Append> appends = new ArrayList<>();
         while (appends.size() < APPENDS_PER_BATCH) {
-            appends.add(new Append(writer.segmentId(), writer.writerId(), generation, ++sequence, 0, Append.ANY_OFFSET, crc32c, Unpooled.wrappedBuffer(payload)));
+            appends.add(new Append(
+                    writer.segmentId(),
+                    writer.writerId(),
+                    generation,
+                    ++sequence,
+                    0,
+                    Append.ANY_OFFSET,
+                    crc32c,
+                    Unpooled.wrappedBuffer(payload)));
         }
         scheduler.await(container.append(appends, () -> {})).forEach(Outcome::getOrThrow);
         try (RangeRead read = scheduler.await(container.openRead(writer.segmentId(), 0, APPEND_BYTES))) {

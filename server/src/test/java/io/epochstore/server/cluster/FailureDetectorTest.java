@@ -1,6 +1,5 @@
 package io.epochstore.server.cluster;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.protocol.v1.peer.Heartbeat;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -84,7 +84,10 @@ class FailureDetectorTest {
     @Test
     void partitionedObserverSuspectsAllPeersInOneTick() {
         detector.onTick();
-        detector.setMonitoredPeers(Stream.of(PEER, PEER + 1).map(incarnation -> Member.newBuilder().setIncarnation(incarnation).build()).toList());
+        detector.setMonitoredPeers(Stream.of(PEER, PEER + 1)
+                .map(incarnation ->
+                        Member.newBuilder().setIncarnation(incarnation).build())
+                .toList());
         sendHeartbeat(PEER + 1, 0);
 
         IntStream.range(1, SilenceTimeout.MIN_TICKS).forEach(_ -> detector.onTick());

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.cluster.ClusterAgent;
-import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
