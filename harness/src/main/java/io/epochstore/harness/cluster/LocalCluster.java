@@ -223,7 +223,7 @@ public final class LocalCluster implements AutoCloseable {
                         List.of("--config", tls.getNodeConfigFile().toString())));
         return new LocalNode(
                 id,
-                spec.firstNodePort() == 0 ? 0 : spec.firstNodePort() + index,
+                spec.firstNodePort() == 0 ? LoopbackPorts.findFreePort() : spec.firstNodePort() + index,
                 options -> launcher.launch(
                         id,
                         ProcessLauncher.NODE_OPTIONS,

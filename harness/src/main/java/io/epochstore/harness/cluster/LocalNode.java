@@ -2,7 +2,6 @@ package io.epochstore.harness.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.net.HostAndPort;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +19,7 @@ public final class LocalNode {
     private final Supplier<String> zooKeeperAddress;
     private final @Nullable NodeProxies proxies;
     private final List<ChildProcess> processes = new CopyOnWriteArrayList<>();
-    private int port;
+    private final int port;
     private volatile @Nullable String address;
 
     LocalNode(
@@ -68,7 +67,6 @@ public final class LocalNode {
         String boundAddress = process.awaitReady();
         readyAddress.complete(boundAddress);
         address = boundAddress;
-        port = HostAndPort.fromString(boundAddress).getPort();
     }
 
     /** Sends SIGKILL and waits for the exit. */

@@ -20,7 +20,7 @@ public final class LocalZooKeeper {
         this.dataDirectory = dataDirectory;
         this.launcher = launcher;
         deleteData();
-        process = launchServer(0);
+        process = launchServer(LoopbackPorts.findFreePort());
     }
 
     /** Returns the server's {@code host:port}, which restarts preserve. Blocks while the server starts. */
