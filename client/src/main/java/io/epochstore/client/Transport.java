@@ -14,6 +14,9 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 final class Transport {
     private static final int RECEIVE_WINDOW_BYTES = 8 << 20;
     private static final int SEND_BUFFER_BYTES = 4 << 20;
+    private static final int MAX_SOCKET_READ_BYTES = 1 << 20;
+
+    /** HTTP/2 writes at most the high mark in one system call, which by default is 64 KiB. */
+    private static final WriteBufferWaterMark SOCKET_WRITE_BYTES = new WriteBufferWaterMark(512 << 10, 1 << 20);
+
     private static final long KEEPALIVE_SECONDS = 15;
     private static final CallOptions CALL_OPTIONS = CallOptions.DEFAULT.withOnReadyThreshold(SEND_BUFFER_BYTES);
 
@@ -101,6 +109,10 @@ final class Transport {
         HostAndPort address = HostAndPort.fromString(key.address());
         return NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
                 .directExecutor()
+                .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, SOCKET_WRITE_BYTES)
+                .withOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(16))
                 .disableRetry()
                 .disableServiceConfigLookUp()
                 .flowControlWindow(RECEIVE_WINDOW_BYTES)

@@ -28,9 +28,15 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Writes the payloads of consecutive log chunks as one pack and a segment chunk for each hot segment. Thread-safe. */
+/** Writes the payloads of consecutive log chunks as packs and a segment chunk for each hot segment. Thread-safe. */
 final class CheckpointUploader {
     private static final int MAX_CONCURRENT_REQUESTS = 32;
+
+    /** Log chunks of this mean size were written because they were full, not because the commit interval ended. */
+    private static final int FULL_LOG_CHUNK_BYTES = 4 << 20;
+
+    /** At that rate the duration of one large PUT would exhaust the append budget, so packs of this size upload in parallel. */
+    private static final int PARALLEL_PACK_BYTES = 6 << 20;
 
     private final EpochContext context;
     private final VersionSet versions;
@@ -128,7 +134,7 @@ final class CheckpointUploader {
     }
 
     private UploadedCheckpoint uploadRuns(List<LiveChunk> log, Collection<SegmentRun> runs) {
-        List<PlannedChunk> plan = planChunks(runs);
+        List<PlannedChunk> plan = planChunks(runs, LiveChunk.sumSizeBytes(log) / log.size() >= FULL_LOG_CHUNK_BYTES);
         versions.commitIntents(plan.stream().map(PlannedChunk::key).toList());
         List<ExtentRow> extents = new ArrayList<>();
         List<PackRow> packs = new ArrayList<>();
@@ -150,14 +156,21 @@ final class CheckpointUploader {
         return new UploadedCheckpoint(log, extents, packs);
     }
 
-    private List<PlannedChunk> planChunks(Collection<SegmentRun> runs) {
+    private List<PlannedChunk> planChunks(Collection<SegmentRun> runs, boolean splitsPacks) {
         List<PlannedChunk> plan = new ArrayList<>();
         List<SegmentRun> packed = new ArrayList<>();
+        int packedBytes = 0;
         for (SegmentRun run : runs) {
             if (run.length >= segmentChunkBytes) {
                 plan.add(new PlannedChunk(versions.allocateSegmentChunkKey(run.start), List.of(run)));
             } else {
                 packed.add(run);
+                packedBytes += run.length;
+            }
+            if (splitsPacks && packedBytes >= PARALLEL_PACK_BYTES) {
+                plan.add(new PlannedChunk(versions.allocatePackKey(), packed));
+                packed = new ArrayList<>();
+                packedBytes = 0;
             }
         }
         if (!packed.isEmpty()) {

@@ -17,8 +17,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** Composes one pack or segment chunk from buffers, without copying them, and uploads it. Not thread-safe. */
+/** Composes one pack or segment chunk from buffers, copying only small ones, and uploads it. Not thread-safe. */
 public final class ChunkBuilder implements AutoCloseable {
+    /** Slices below this mean size cost more as components of a buffer and of a system call than their copy does. */
+    private static final int MIN_MEAN_SLICE_BYTES = 2048;
+
     private final ContainerStore store;
     private final ChunkKey key;
     private final ByteBufAllocator allocator;
@@ -87,14 +90,21 @@ public final class ChunkBuilder implements AutoCloseable {
 
     /** Adds the raw bytes of {@code extent}, and returns the CRC32C of each block. This is the only pass over them. */
     private int[] addBlocks(ChunkExtent extent, List<ByteBuf> slices) {
-        int[] blockCrc32cs = BlockChecksums.computeBlockCrc32cs(slices, extent.getBlockCount());
+        int firstIndex = components.size();
+        if (extent.length() / slices.size() < MIN_MEAN_SLICE_BYTES) {
+            ByteBuf copy = allocator.buffer(extent.length(), extent.length());
+            components.add(copy);
+            slices.forEach(slice -> copy.writeBytes(slice, slice.readerIndex(), slice.readableBytes()));
+        } else {
+            slices.forEach(slice -> components.add(slice.slice().retain()));
+        }
+        int[] blockCrc32cs = BlockChecksums.computeBlockCrc32cs(
+                components.subList(firstIndex, components.size()), extent.getBlockCount());
         for (int index = 0; index < blockCrc32cs.length; index++) {
             objectChecksum.addPart(
                     blockCrc32cs[index], extent.getBlockPosition(index + 1) - extent.getBlockPosition(index));
         }
-        for (ByteBuf slice : slices) {
-            components.add(slice.slice().retain());
-        }
+
         sizeBytes += extent.length();
         return blockCrc32cs;
     }

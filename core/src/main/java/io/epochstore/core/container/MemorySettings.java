@@ -12,7 +12,7 @@ package io.epochstore.core.container;
 public record MemorySettings(
         long appendBytes, long recoveryBytes, long readBytes, long compactionBytes, long blockCacheBytes) {
     public static final MemorySettings DEFAULT =
-            new MemorySettings(704 << 20, 128 << 20, 192 << 20, 192 << 20, 128 << 20);
+            new MemorySettings(704 << 20, 128 << 20, 224 << 20, 192 << 20, 128 << 20);
 
     public MemorySettings withAppendBytes(long newAppendBytes) {
         return new MemorySettings(newAppendBytes, recoveryBytes, readBytes, compactionBytes, blockCacheBytes);

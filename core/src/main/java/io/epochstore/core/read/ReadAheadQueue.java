@@ -23,6 +23,9 @@ final class ReadAheadQueue {
     /** Read-ahead leaves one part in this many of the budget free, so that stalled consumers cannot block other reads. */
     private static final int BUDGET_RESERVE_DIVISOR = 4;
 
+    /** A read of up to this size may overdraw the budget by the reserve, so that it does not queue behind replays. */
+    private static final int SMALL_READ_BYTES = 256 << 10;
+
     /** A started read. It is charged to the budget until its bytes are returned or released. */
     private record Request(int length, CompletableFuture<ByteBuf> bytes) {}
 
@@ -120,15 +123,17 @@ final class ReadAheadQueue {
     }
 
     private void fillWindow() {
+        long reserveBytes = budget.getCapacityBytes() / BUDGET_RESERVE_DIVISOR;
         while (requestedOffset < endOffset && requests.size() < settings.maxConcurrentRequests()) {
             long offset = requestedOffset;
             Fragment fragment = findFragment(offset);
             int length =
                     (int) Math.min(Math.min(fragment.getEndOffset(), endOffset) - offset, settings.requestSizeBytes());
             if (requests.isEmpty()) {
-                budget.acquireBlocking(length, scheduler);
-            } else if (offset + length - returnedOffset > windowBytes
-                    || !budget.tryAcquire(length, -budget.getCapacityBytes() / BUDGET_RESERVE_DIVISOR)) {
+                if (length > SMALL_READ_BYTES || !budget.tryAcquire(length, reserveBytes)) {
+                    budget.acquireBlocking(length, scheduler);
+                }
+            } else if (offset + length - returnedOffset > windowBytes || !budget.tryAcquire(length, -reserveBytes)) {
                 return;
             }
             requests.add(new Request(

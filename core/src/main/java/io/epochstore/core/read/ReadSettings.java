@@ -10,7 +10,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param maxConcurrentRequests the most requests in flight or buffered, which is the limit for small extents
  */
 public record ReadSettings(int requestSizeBytes, long maxReadAheadBytes, int maxConcurrentRequests) {
-    public static final ReadSettings DEFAULT = new ReadSettings(4 << 20, 160 << 20, 128);
+    public static final ReadSettings DEFAULT = new ReadSettings(4 << 20, 168 << 20, 128);
 
     public ReadSettings {
         checkArgument(

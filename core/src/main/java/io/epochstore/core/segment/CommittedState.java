@@ -18,6 +18,7 @@ public final class CommittedState implements AutoCloseable {
     private final EpochContext context;
     private final MemoryAccount account;
     private volatile Snapshot snapshot;
+    private long logBytes;
 
     public CommittedState(
             EpochContext context, MemoryAccount account, MetadataView tables, List<LogHeader> inheritedLog) {
@@ -25,6 +26,7 @@ public final class CommittedState implements AutoCloseable {
         this.account = account;
         this.snapshot =
                 new Snapshot(tables, inheritedLog.stream().map(LiveChunk::new).toList());
+        logBytes = LiveChunk.sumSizeBytes(snapshot.log());
     }
 
     public Snapshot getSnapshot() {
@@ -36,9 +38,15 @@ public final class CommittedState implements AutoCloseable {
         return context.readLatest(this::getSnapshot, query);
     }
 
+    /** Returns the size of the snapshot's log. Call it on the epoch's executor. */
+    long getLogBytes() {
+        return logBytes;
+    }
+
     void appendChunk(LiveChunk chunk) {
         List<LiveChunk> log = new ArrayList<>(snapshot.log());
         log.add(chunk);
+        logBytes += chunk.getHeader().sizeBytes();
         snapshot = new Snapshot(snapshot.tables(), log);
     }
 
@@ -49,6 +57,7 @@ public final class CommittedState implements AutoCloseable {
                 .takeWhile(chunk -> !isLive.test(chunk.getHeader().key()))
                 .toList();
         snapshot = new Snapshot(tables, log.subList(covered.size(), log.size()));
+        logBytes -= LiveChunk.sumSizeBytes(covered);
         covered.forEach(chunk -> chunk.release(account));
     }
 

@@ -168,7 +168,7 @@ final class GroupCommit implements LogWriter.Listener {
 
     private boolean isLiveLogFull() {
         int chunkCount = state.getSnapshot().log().size() + inFlight.size();
-        long sizeBytes = LiveChunk.sumSizeBytes(state.getSnapshot().log()) + open.chargedBytes + CHUNK_OVERHEAD_BYTES;
+        long sizeBytes = state.getLogBytes() + open.chargedBytes + CHUNK_OVERHEAD_BYTES;
         for (Group group : inFlight) {
             sizeBytes += group.chargedBytes + CHUNK_OVERHEAD_BYTES;
         }

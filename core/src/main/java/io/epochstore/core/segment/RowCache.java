@@ -3,7 +3,6 @@ package io.epochstore.core.segment;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowCache<K, V> {
     private final int capacity;
-    private final Map<K, Entry<K, V>> entries = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<K, Entry<K, V>> entries = new LinkedHashMap<>();
     private List<Entry<K, V>> unloaded = new ArrayList<>();
 
     RowCache(int capacity) {
@@ -31,6 +30,8 @@ final class RowCache<K, V> {
             entry = new Entry<>(key);
             entries.put(key, entry);
             unloaded.add(entry);
+        } else {
+            entry.reused = true;
         }
         entry.lastCommandSerial = Math.max(entry.lastCommandSerial, commandSerial);
         return entry;
@@ -53,11 +54,21 @@ final class RowCache<K, V> {
         return load;
     }
 
-    /** Evicts least recently used entries above the capacity, unless an uncommitted command has pinned them. */
+    /**
+     * Evicts the oldest entries above the capacity, up to the first that an uncommitted command has pinned. An entry that
+     * was used again moves to the end instead (CLOCK), which spares every hit the cache misses of reordering a list.
+     */
     void evict(long committedCommandSerial) {
-        Iterator<Entry<K, V>> eldestFirst = entries.values().iterator();
-        while (entries.size() > capacity && eldestFirst.next().lastCommandSerial <= committedCommandSerial) {
-            eldestFirst.remove();
+        while (entries.size() > capacity) {
+            Entry<K, V> eldest = entries.values().iterator().next();
+            if (!eldest.reused && eldest.lastCommandSerial > committedCommandSerial) {
+                return;
+            }
+            entries.remove(eldest.key);
+            if (eldest.reused) {
+                eldest.reused = false;
+                entries.put(eldest.key, eldest);
+            }
         }
     }
 
@@ -66,6 +77,7 @@ final class RowCache<K, V> {
         private final K key;
         private @Nullable V value;
         private boolean loaded;
+        private boolean reused;
         private long lastCommandSerial;
 
         private Entry(K key) {

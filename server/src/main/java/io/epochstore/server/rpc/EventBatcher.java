@@ -1,33 +1,33 @@
 package io.epochstore.server.rpc;
 
-import com.google.protobuf.ByteString;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionEvent;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Packs subscription events into as few responses as the protocol's limits allow. Not thread-safe. */
 final class EventBatcher {
-    private final Consumer<SubscribeResponse> sink;
+    private final Consumer<PayloadResponse> sink;
     private final List<SubscriptionEvent> events = new ArrayList<>();
-    private final List<ByteString> payloads = new ArrayList<>();
+    private final List<ByteBuf> payloads = new ArrayList<>();
     private int payloadBytes;
 
-    EventBatcher(Consumer<SubscribeResponse> sink) {
+    EventBatcher(Consumer<PayloadResponse> sink) {
         this.sink = sink;
     }
 
     /** Adds an event. {@code data} is borrowed until the next {@link #flush}. */
-    void addData(long subscriptionId, long offset, ByteString data) {
+    void addData(long subscriptionId, long offset, ByteBuf data) {
         payloads.add(data);
-        payloadBytes += data.size();
+        payloadBytes += data.readableBytes();
         addEvent(SubscriptionEvent.newBuilder()
                 .setSubscriptionId(subscriptionId)
                 .setOffset(offset)
-                .setLength(data.size()));
+                .setLength(data.readableBytes()));
     }
 
     void addEndOfSegment(long subscriptionId, long length) {
@@ -46,10 +46,8 @@ final class EventBatcher {
         if (events.isEmpty()) {
             return;
         }
-        SubscribeResponse response = SubscribeResponse.newBuilder()
-                .addAllEvents(events)
-                .setPayload(ByteString.copyFrom(payloads))
-                .build();
+        var response = new PayloadResponse(
+                SubscribeResponse.newBuilder().addAllEvents(events).build(), List.copyOf(payloads));
         events.clear();
         payloads.clear();
         payloadBytes = 0;

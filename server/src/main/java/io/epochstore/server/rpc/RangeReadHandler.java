@@ -16,6 +16,7 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
@@ -40,20 +41,21 @@ final class RangeReadHandler {
         this.scheduler = scheduler;
     }
 
-    void startRead(RequestRouter router, ReadRequest request, StreamObserver<ReadResponse> observer) {
+    void startRead(RequestRouter router, ReadRequest request, StreamObserver<PayloadResponse> observer) {
         var responses = new ResponseStream<>(observer, MAX_BUFFERED_BYTES);
         scheduler.start("range-read", () -> {
             try {
                 sendRange(router, request, responses);
             } catch (RuntimeException | OutOfMemoryError failure) {
                 ErrorDetail error = router.toError(getContainerOfSegment(request.getSegmentId()), failure);
-                responses.sendResponse(ReadResponse.newBuilder().setError(error).build());
+                responses.sendResponse(new PayloadResponse(
+                        ReadResponse.newBuilder().setError(error).build(), List.of()));
             }
             responses.finishCall(Status.OK);
         });
     }
 
-    private void sendRange(RequestRouter router, ReadRequest request, ResponseStream<ReadResponse> responses) {
+    private void sendRange(RequestRouter router, ReadRequest request, ResponseStream<PayloadResponse> responses) {
         SegmentStore container = router.getContainer(getContainerOfSegment(request.getSegmentId()));
         long maxLength = request.hasMaxLength() ? request.getMaxLength() : Long.MAX_VALUE;
         if (!readPermits.tryAcquire()) {
@@ -65,7 +67,7 @@ final class RangeReadHandler {
             ReadResponse.Builder next =
                     ReadResponse.newBuilder().setOffset(request.getOffset()).setEndOffset(read.getEndOffset());
             if (next.getOffset() == next.getEndOffset()) {
-                responses.sendResponse(next.build());
+                responses.sendResponse(new PayloadResponse(next.build(), List.of()));
             }
             while (next.getOffset() < next.getEndOffset()) {
                 ByteBuf bytes = scheduler.await(read.readNext()).orElseThrow();
@@ -81,7 +83,7 @@ final class RangeReadHandler {
     }
 
     /** Sends {@code bytes} from the offset in {@code next}, and advances that offset. */
-    private void sendBytes(ByteBuf bytes, ReadResponse.Builder next, ResponseStream<ReadResponse> responses) {
+    private void sendBytes(ByteBuf bytes, ReadResponse.Builder next, ResponseStream<PayloadResponse> responses) {
         int sizeBytes = bytes.readableBytes();
         if (!sendBudget.tryAcquire(sizeBytes, 0)) {
             throw new RequestException(
@@ -90,8 +92,7 @@ final class RangeReadHandler {
         try {
             for (int index = bytes.readerIndex(); index < bytes.writerIndex(); index += RESPONSE_BYTES) {
                 int length = Math.min(RESPONSE_BYTES, bytes.writerIndex() - index);
-                responses.sendResponse(next.setData(Payloads.toByteString(bytes, index, length))
-                        .build());
+                responses.sendResponse(new PayloadResponse(next.build(), List.of(bytes.slice(index, length))));
                 next.setOffset(next.getOffset() + length);
                 awaitReady(responses);
             }
@@ -100,7 +101,7 @@ final class RangeReadHandler {
         }
     }
 
-    private void awaitReady(ResponseStream<ReadResponse> responses) {
+    private void awaitReady(ResponseStream<PayloadResponse> responses) {
         CompletableFuture<Boolean> ready = responses.whenReady();
         if (!scheduler.awaitCompletion(ready, STALL_TIMEOUT) || !Futures.getCompleted(ready)) {
             throw new RequestException(

@@ -18,6 +18,7 @@ import io.grpc.util.MutableHandlerRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -34,6 +35,10 @@ public final class RpcServer implements AutoCloseable {
     private static final int MAX_HEADER_BYTES = 8 << 10;
     private static final long IDLE_CONNECTION_TIMEOUT_MINUTES = 5;
     private static final int MAX_SOCKET_READ_BYTES = 1 << 20;
+
+    /** HTTP/2 writes at most the high mark in one system call, which by default is 64 KiB. */
+    private static final WriteBufferWaterMark SOCKET_WRITE_BYTES = new WriteBufferWaterMark(512 << 10, 1 << 20);
+
     private static final Duration SHUTDOWN_GRACE_PERIOD = Duration.ofMillis(100);
 
     private final MutableHandlerRegistry registry = new MutableHandlerRegistry();
@@ -55,6 +60,7 @@ public final class RpcServer implements AutoCloseable {
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address, credentials)
                 .directExecutor()
                 .withChildOption(ChannelOption.ALLOCATOR, allocator)
+                .withChildOption(ChannelOption.WRITE_BUFFER_WATER_MARK, SOCKET_WRITE_BYTES)
                 .withChildOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(16))

@@ -75,17 +75,36 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         this.rangeReads = new RangeReadHandler(scheduler);
     }
 
-    /** Binds the generated methods, except that append requests are parsed as {@link ReceivedAppends}. */
+    /** Binds the generated methods, except that those with segment data get marshallers that keep it off the heap. */
     @Override
     public ServerServiceDefinition bindService() {
-        ServerServiceDefinition generated = SegmentServiceGrpc.bindService(this);
         MethodDescriptor<AppendRequest, AppendResponse> append = SegmentServiceGrpc.getAppendMethod();
+        MethodDescriptor<ReadRequest, ReadResponse> read = SegmentServiceGrpc.getReadMethod();
+        MethodDescriptor<SubscribeRequest, SubscribeResponse> subscribe = SegmentServiceGrpc.getSubscribeMethod();
+        return replaceMethods(
+                SegmentServiceGrpc.bindService(this),
+                List.of(
+                        ServerMethodDefinition.create(
+                                append.toBuilder(ReceivedAppends.MARSHALLER, append.getResponseMarshaller())
+                                        .build(),
+                                ServerCalls.asyncBidiStreamingCall(this::startAppendCall)),
+                        ServerMethodDefinition.create(
+                                read.toBuilder(read.getRequestMarshaller(), PayloadResponse.MARSHALLER)
+                                        .build(),
+                                ServerCalls.asyncServerStreamingCall(this::startReadCall)),
+                        ServerMethodDefinition.create(
+                                subscribe.toBuilder(subscribe.getRequestMarshaller(), PayloadResponse.MARSHALLER)
+                                        .build(),
+                                ServerCalls.asyncBidiStreamingCall(this::startSubscribeCall))));
+    }
+
+    private static ServerServiceDefinition replaceMethods(
+            ServerServiceDefinition generated, List<ServerMethodDefinition<?, ?>> replacements) {
         List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>(generated.getMethods());
-        methods.remove(generated.getMethod(append.getFullMethodName()));
-        methods.add(ServerMethodDefinition.create(
-                append.toBuilder(ReceivedAppends.MARSHALLER, append.getResponseMarshaller())
-                        .build(),
-                ServerCalls.asyncBidiStreamingCall(this::startAppendCall)));
+        for (ServerMethodDefinition<?, ?> replacement : replacements) {
+            methods.remove(generated.getMethod(replacement.getMethodDescriptor().getFullMethodName()));
+            methods.add(replacement);
+        }
         ServiceDescriptor.Builder descriptor = ServiceDescriptor.newBuilder(SegmentServiceGrpc.SERVICE_NAME)
                 .setSchemaDescriptor(generated.getServiceDescriptor().getSchemaDescriptor());
         methods.forEach(method -> descriptor.addMethod(method.getMethodDescriptor()));
@@ -206,13 +225,11 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                 responses);
     }
 
-    @Override
-    public void read(ReadRequest request, StreamObserver<ReadResponse> responses) {
+    private void startReadCall(ReadRequest request, StreamObserver<PayloadResponse> responses) {
         rangeReads.startRead(router.restrictToCaller(), request, responses);
     }
 
-    @Override
-    public StreamObserver<SubscribeRequest> subscribe(StreamObserver<SubscribeResponse> responses) {
+    private StreamObserver<SubscribeRequest> startSubscribeCall(StreamObserver<PayloadResponse> responses) {
         return new SubscribeCall(router.restrictToCaller(), subscriptionSendBudget, responses);
     }
 

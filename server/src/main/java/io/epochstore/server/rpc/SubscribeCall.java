@@ -12,7 +12,6 @@ import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.SubscribeRequest;
-import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionLimit;
 import io.epochstore.protocol.v1.SubscriptionStart;
 import io.epochstore.runtime.Futures;
@@ -46,7 +45,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
     private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
 
     private final RequestRouter router;
-    private final ResponseStream<SubscribeResponse> responses;
+    private final ResponseStream<PayloadResponse> responses;
     private final SendAccount sendAccount;
     private final AtomicBoolean resumePending = new AtomicBoolean();
 
@@ -69,7 +68,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
 
     private record Attachment(Subscription subscription, TailSession session) {}
 
-    SubscribeCall(RequestRouter router, MemoryBudget sendBudget, StreamObserver<SubscribeResponse> observer) {
+    SubscribeCall(RequestRouter router, MemoryBudget sendBudget, StreamObserver<PayloadResponse> observer) {
         this.router = router;
         this.sendAccount = new SendAccount(sendBudget);
         // With a threshold of one byte, readiness means that everything has been sent.
@@ -172,7 +171,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
                 throttleSubscription(subscription);
                 return;
             }
-            batcher.addData(subscription.id, subscription.nextOffset, Payloads.toByteString(bytes, index, length));
+            batcher.addData(subscription.id, subscription.nextOffset, bytes.slice(index, length));
             subscription.nextOffset += length;
         }
     }
