@@ -18,9 +18,11 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.server.Node;
 import io.epochstore.server.NodeConfig;
+import io.epochstore.server.memory.RegionAllocator;
 import io.epochstore.server.rpc.ListenerLimits;
 import io.epochstore.server.security.TlsIdentity;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -128,7 +130,7 @@ final class NodeCommand implements Callable<Integer> {
             return 0;
         }
         Environment environment = SystemEnvironment.create();
-        ByteBufAllocator allocator = ByteBufAllocator.DEFAULT;
+        var allocator = new RegionAllocator(PlatformDependent.maxDirectMemory(), ByteBufAllocator.DEFAULT);
         try (S3Stores stores = S3Stores.open(storeUris, environment, allocator, nodeId)) {
             Node node = Node.start(config, verifyStore(stores, environment), stores.getBuckets(), allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));

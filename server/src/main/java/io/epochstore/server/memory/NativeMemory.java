@@ -1,0 +1,48 @@
+package io.epochstore.server.memory;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.google.common.base.StandardSystemProperty;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+
+/** Reserves memory through the C library. The JDK's allocators zero every page at once and cannot ask for huge pages. */
+@SuppressWarnings("restricted") // The JVM options of a node enable native access.
+final class NativeMemory {
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
+    private static final int MADV_HUGEPAGE = 14;
+
+    private NativeMemory() {}
+
+    /** Returns uninitialized memory that is never freed. A page becomes resident when it is first used. */
+    static MemorySegment reserveRegion(long sizeBytes) {
+        long alignedBytes = Math.ceilDiv(sizeBytes, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
+        var address = (MemorySegment) callFunction(
+                "aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG), HUGE_PAGE_BYTES, alignedBytes);
+        checkState(!address.equals(MemorySegment.NULL), "cannot reserve %s bytes of native memory", alignedBytes);
+        if ("Linux".equals(StandardSystemProperty.OS_NAME.value())) {
+            // A kernel without transparent huge pages refuses the advice, and the region then has ordinary pages.
+            var _ = callFunction(
+                    "madvise",
+                    FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT),
+                    address,
+                    alignedBytes,
+                    MADV_HUGEPAGE);
+        }
+        return address.reinterpret(sizeBytes);
+    }
+
+    private static Object callFunction(String name, FunctionDescriptor descriptor, Object... arguments) {
+        Linker linker = Linker.nativeLinker();
+        try {
+            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor)
+                    .invokeWithArguments(arguments);
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot call the C function " + name, failure);
+        }
+    }
+}
