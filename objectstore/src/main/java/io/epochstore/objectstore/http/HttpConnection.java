@@ -13,7 +13,6 @@ import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -44,22 +43,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     CompletableFuture<FullHttpResponse> send(byte[] head, ByteBuf body) {
         var response = new CompletableFuture<FullHttpResponse>();
         recordProgress();
-        try {
-            channel.eventLoop().execute(() -> startExchange(head, body, response));
-        } catch (RejectedExecutionException shutDown) {
-            response.completeExceptionally(shutDown);
-        }
+        channel.eventLoop().execute(() -> {
+            var writer = new RequestWriter(channel, body, this::recordProgress);
+            exchange = new Exchange(writer, new ResponseAssembler(channel.alloc()), response);
+            if (channel.isActive()) {
+                writer.start(head);
+            } else {
+                fail(new EOFException("the connection closed before the request"));
+            }
+        });
         return response;
-    }
-
-    private void startExchange(byte[] head, ByteBuf body, CompletableFuture<FullHttpResponse> response) {
-        var writer = new RequestWriter(channel, body, this::recordProgress);
-        exchange = new Exchange(writer, new ResponseAssembler(channel.alloc()), response);
-        if (channel.isActive()) {
-            writer.start(head);
-        } else {
-            fail(new EOFException("the connection closed before the request"));
-        }
     }
 
     /** Takes an idle connection, and returns false if it can no longer be used. */
