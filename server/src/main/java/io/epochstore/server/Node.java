@@ -58,7 +58,7 @@ public final class Node implements AutoCloseable {
                 config.bindAddress(), config.security(), config.limits(), clusterId, eventLoops, allocator);
         Environment environment = SystemEnvironment.create(eventLoops::newSerialExecutor);
         Scheduler scheduler = environment.scheduler();
-        this.warmUp = WarmUp.startWarmUp(environment, allocator);
+        this.warmUp = WarmUp.startWarmUp(environment, buckets, allocator);
         Member self = config.createMember(server.resolvePort(), environment.random());
 
         var storeMonitor = new StoreMonitor(buckets, scheduler);

@@ -12,7 +12,9 @@ import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.Parallel;
 import io.epochstore.objectstore.InMemoryObjectStore;
+import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBufAllocator;
@@ -21,14 +23,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Runs a container through a failover and a handoff on a private in-memory store, so that a node loads and links that
- * code before it joins, and not during its first takeover while clients wait.
+ * code before it joins, and not during its first takeover while clients wait. It also reads the cluster record
+ * many times, which compiles the store client and opens the connections that a takeover's parallel reads need.
  */
 public final class WarmUp {
     private static final int APPENDS_PER_BATCH = 200;
     private static final int APPEND_BYTES = 4096;
+    private static final int STORE_READ_COUNT = 384;
+    private static final int STORE_READ_CONCURRENCY = 128;
 
     private final Scheduler scheduler;
     private final ContainerFactory factory;
@@ -42,8 +48,21 @@ public final class WarmUp {
     }
 
     /** Starts the warm-up in a task of {@code environment}. It has released its memory when the result completes. */
-    public static CompletableFuture<Void> startWarmUp(Environment environment, ByteBufAllocator allocator) {
+    public static CompletableFuture<Void> startWarmUp(
+            Environment environment, List<ObjectStore> buckets, ByteBufAllocator allocator) {
+        // A slow or failing store must not delay or prevent the start; the store monitor reports it.
+        var _ = environment
+                .scheduler()
+                .forkAction("warm-up", () -> readClusterRecord(buckets, environment.scheduler()));
         return environment.scheduler().forkAction("warm-up", () -> new WarmUp(environment, allocator).runTakeovers());
+    }
+
+    private static void readClusterRecord(List<ObjectStore> buckets, Scheduler scheduler) {
+        List<ObjectStore> targets = IntStream.range(0, STORE_READ_COUNT)
+                .mapToObj(index -> buckets.get(index % buckets.size()))
+                .toList();
+        Parallel.forEach(
+                scheduler, "warm-up", STORE_READ_CONCURRENCY, targets, bucket -> bucket.exists(ClusterRecord.KEY));
     }
 
     private void runTakeovers() {

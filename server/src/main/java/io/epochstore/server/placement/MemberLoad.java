@@ -43,9 +43,10 @@ final class MemberLoad {
         return containers.first().equals(container);
     }
 
-    /** Returns how many more handoffs to this member may start now. */
+    /** Returns how many more handoffs to this member may start now. An empty member, whose JVM is likely cold, starts with one. */
     int getHandoffCapacity() {
-        return Math.max(0, Placement.MAX_INCOMING_HANDOFFS - incomingHandoffCount);
+        int ownedCount = containers.size() - incomingHandoffCount;
+        return Math.max(0, Math.min(1 + ownedCount, Placement.MAX_INCOMING_HANDOFFS) - incomingHandoffCount);
     }
 
     /** Returns the containers that balancing may move, by descending load. */
