@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import io.epochstore.simulator.StoreRequest.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
@@ -61,6 +62,27 @@ class SoakTest {
                                     .getMax())
                             .isLessThanOrEqualTo(60_000);
                 });
+    }
+
+    @Test
+    void nodeCachesNoTableBlockOfAContainerThatHasLeft() {
+        TestCluster.runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            cluster.createSegment(first, "truck");
+            cluster.await(first.checkpointNow());
+            cluster.sleepMillis(10_000);
+            cluster.await(first.handOff());
+            List<String> readKeys = new ArrayList<>();
+            cluster.store.addObserver(request -> {
+                if (request.operation() == Operation.READ) {
+                    readKeys.add(request.key());
+                }
+            });
+
+            cluster.await(cluster.openContainer("a").getSegmentInfo("truck"));
+
+            assertThat(readKeys).anyMatch(key -> key.contains("/E1/table/"));
+        });
     }
 
     private static List<Sample> runLoad(TestCluster cluster, int epochCount) {
