@@ -1,6 +1,5 @@
 package io.epochstore.core.container;
 
-import io.epochstore.simulator.StoreRequest.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
@@ -8,6 +7,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.compaction.CompactionSettings;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.simulator.StoreRequest.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -19,7 +19,7 @@ final class NodeProxies implements AutoCloseable {
     private final Partition partition;
     private final String host;
     private final List<TcpProxy> proxies = new ArrayList<>();
-    private int peerPort;
+    private final int peerPort = LoopbackPorts.findFreePort();
 
     NodeProxies(Partition partition, int nodeIndex) {
         this.partition = partition;
@@ -36,7 +36,6 @@ final class NodeProxies implements AutoCloseable {
         TcpProxy peerProxy =
                 new TcpProxy(peerPort, nodeAddress, source -> partition.awaitConnected(source.getHostAddress(), host));
         proxies.add(peerProxy);
-        peerPort = peerProxy.getPort();
         TcpProxy zooKeeperProxy = new TcpProxy(
                 0,
                 CompletableFuture.completedFuture(zooKeeperAddress),
