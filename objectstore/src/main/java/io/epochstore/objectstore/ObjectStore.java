@@ -1,9 +1,11 @@
 package io.epochstore.objectstore;
 
+import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,16 @@ public interface ObjectStore {
      * @param content borrowed until the call returns; its indexes are not changed; it may be a composite buffer
      */
     CreateResult create(String key, ByteBuf content);
+
+    /**
+     * Like {@link #create}, but does not block, so any thread may call it. An implementation that needs no task saves two thread switches, so a wrapper should override this method.
+     *
+     * @param content borrowed until the result completes, which may happen on an I/O thread
+     * @param scheduler runs any steps that block
+     */
+    default CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
+        return scheduler.fork("create", () -> create(key, content));
+    }
 
     /**
      * Reads the part of {@code range} that the object contains, or returns empty if {@code key} is absent. The result

@@ -2,10 +2,13 @@ package io.epochstore.objectstore;
 
 import io.epochstore.runtime.Backoff;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,10 +38,16 @@ public final class RetryingObjectStore implements ObjectStore {
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        // A server that finds the key present may reset the connection during the upload, on every attempt.
-        return callWithRetries(attempt -> attempt > ATTEMPTS_BEFORE_PROBING && delegate.exists(key)
-                ? CreateResult.ALREADY_EXISTS
-                : delegate.create(key, content));
+        return callWithRetries(attempt -> attemptCreate(key, content, attempt));
+    }
+
+    @Override
+    public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
+        CompletableFuture<CreateResult> firstAttempt = delegate.createAsync(key, content, scheduler);
+        return firstAttempt.exceptionallyCompose(_ -> scheduler.fork(
+                "retry-create",
+                () -> callWithRetries(attempt ->
+                        attempt == 1 ? Futures.getCompleted(firstAttempt) : attemptCreate(key, content, attempt))));
     }
 
     @Override
@@ -59,6 +68,13 @@ public final class RetryingObjectStore implements ObjectStore {
     @Override
     public OptionalLong estimateTimeMillis() {
         return delegate.estimateTimeMillis();
+    }
+
+    private CreateResult attemptCreate(String key, ByteBuf content, long attempt) {
+        // A server that finds the key present may reset the connection during the upload, on every attempt.
+        return attempt > ATTEMPTS_BEFORE_PROBING && delegate.exists(key)
+                ? CreateResult.ALREADY_EXISTS
+                : delegate.create(key, content);
     }
 
     private <T> T callWithRetries(LongFunction<T> request) {

@@ -35,12 +35,17 @@ public final class StripedObjectStore implements ObjectStore {
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        return buckets.get(getBucketIndex(key, buckets.size())).create(key, content);
+        return getBucket(key).create(key, content);
+    }
+
+    @Override
+    public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
+        return getBucket(key).createAsync(key, content, scheduler);
     }
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        return buckets.get(getBucketIndex(key, buckets.size())).read(key, range);
+        return getBucket(key).read(key, range);
     }
 
     /** Deletes from all buckets in parallel. A bucket that fails does so for its own keys only. */
@@ -103,5 +108,9 @@ public final class StripedObjectStore implements ObjectStore {
         String format() {
             return bucketCursor == null ? Integer.toString(bucketIndex) : bucketIndex + ":" + bucketCursor;
         }
+    }
+
+    private ObjectStore getBucket(String key) {
+        return buckets.get(getBucketIndex(key, buckets.size()));
     }
 }

@@ -8,12 +8,15 @@ import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,20 @@ final class ScopedObjectStore implements ObjectStore {
     @Override
     public CreateResult create(String key, ByteBuf content) {
         return sendRequest(() -> delegate.create(key, content));
+    }
+
+    @Override
+    public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
+        try {
+            return sendRequest(() -> delegate.createAsync(key, content, scheduler))
+                    .whenComplete((_, failure) -> {
+                        if (failure != null && Futures.unwrap(failure) instanceof ObjectStoreException storeFailure) {
+                            recordFailure(storeFailure.getKind());
+                        }
+                    });
+        } catch (CancellationException stopped) {
+            return CompletableFuture.failedFuture(stopped);
+        }
     }
 
     @Override

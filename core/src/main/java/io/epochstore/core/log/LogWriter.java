@@ -98,7 +98,7 @@ public final class LogWriter implements AutoCloseable {
         nextOffset++;
         ByteBuf content = pending.chunk.bytes().retainedDuplicate();
         Futures.addCallback(
-                scheduler.forkAction("log-write", () -> uploadAndRelease(key, content)),
+                SlotWriter.writeSlotAsync(store, key, content, scheduler).whenComplete((_, _) -> content.release()),
                 _ -> executor.execute(() -> onStored(pending)),
                 cause -> executor.execute(() -> onUploadFailed(cause)));
         return pending.chunk.header();
@@ -110,14 +110,6 @@ public final class LogWriter implements AutoCloseable {
         closed = true;
         window.forEach(pending -> pending.chunk.close());
         window.clear();
-    }
-
-    private void uploadAndRelease(LogKey key, ByteBuf content) {
-        try {
-            SlotWriter.writeSlot(store, key, content);
-        } finally {
-            content.release();
-        }
     }
 
     private void onStored(PendingChunk pending) {

@@ -13,6 +13,7 @@ import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -43,16 +44,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     CompletableFuture<FullHttpResponse> send(byte[] head, ByteBuf body) {
         var response = new CompletableFuture<FullHttpResponse>();
         recordProgress();
-        channel.eventLoop().execute(() -> {
-            var writer = new RequestWriter(channel, body, this::recordProgress);
-            exchange = new Exchange(writer, new ResponseAssembler(channel.alloc()), response);
-            if (channel.isActive()) {
-                writer.start(head);
-            } else {
-                fail(new EOFException("the connection closed before the request"));
-            }
-        });
+        try {
+            channel.eventLoop().execute(() -> startExchange(head, body, response));
+        } catch (RejectedExecutionException shutDown) {
+            response.completeExceptionally(shutDown);
+        }
         return response;
+    }
+
+    private void startExchange(byte[] head, ByteBuf body, CompletableFuture<FullHttpResponse> response) {
+        var writer = new RequestWriter(channel, body, this::recordProgress);
+        exchange = new Exchange(writer, new ResponseAssembler(channel.alloc()), response);
+        if (channel.isActive()) {
+            writer.start(head);
+        } else {
+            fail(new EOFException("the connection closed before the request"));
+        }
     }
 
     /** Takes an idle connection, and returns false if it can no longer be used. */

@@ -21,11 +21,11 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -88,26 +88,32 @@ public final class HttpTransport implements AutoCloseable {
     }
 
     /**
-     * Sends one request and blocks until its whole response has arrived. The caller releases the response.
+     * Sends one request without blocking. The result completes when the whole response has arrived, and the caller releases that response.
      *
-     * @param body borrowed; its indexes are not changed
+     * @param body borrowed until the result completes; its indexes are not changed
      */
-    public FullHttpResponse send(RequestHead request, ByteBuf body) throws IOException {
-        try {
-            HttpConnection connection = acquireConnection();
-            FullHttpResponse response =
-                    connection.send(request.encode(body.readableBytes()), body).join();
-            if (body.isReadable() && response.status().code() >= 300) {
-                // A server that refuses an upload may close the connection without announcing it.
-                connection.close();
-            } else if (connection.tryMarkIdle()) {
-                idleConnections.addFirst(connection);
+    public CompletableFuture<FullHttpResponse> send(RequestHead request, ByteBuf body) {
+        byte[] head = request.encode(body.readableBytes());
+        for (HttpConnection connection; (connection = idleConnections.pollFirst()) != null; ) {
+            if (connection.tryAcquire()) {
+                return sendOnConnection(connection, head, body);
             }
-            return response;
+        }
+        return environment
+                .scheduler()
+                .fork("connect", this::connect)
+                .thenCompose(connection -> sendOnConnection(connection, head, body));
+    }
+
+    /** Blocks until {@code response}, a result of {@link #send}, completes. */
+    public static FullHttpResponse awaitResponse(CompletableFuture<FullHttpResponse> response) throws IOException {
+        try {
+            return response.join();
         } catch (CompletionException failure) {
-            throw new IOException(String.valueOf(failure.getCause()), failure);
-        } catch (RejectedExecutionException failure) {
-            throw new IOException("the event loops are shut down", failure);
+            Throwable cause = failure.getCause();
+            throw cause instanceof UncheckedIOException unchecked
+                    ? unchecked.getCause()
+                    : new IOException(String.valueOf(cause), failure);
         }
     }
 
@@ -119,19 +125,30 @@ public final class HttpTransport implements AutoCloseable {
         connections.forEach(HttpConnection::close);
     }
 
-    private HttpConnection acquireConnection() throws IOException {
-        if (closed) {
-            throw new IOException("the transport is closed");
-        }
-        for (HttpConnection connection; (connection = idleConnections.pollFirst()) != null; ) {
-            if (connection.tryAcquire()) {
-                return connection;
+    private CompletableFuture<FullHttpResponse> sendOnConnection(HttpConnection connection, byte[] head, ByteBuf body) {
+        return connection.send(head, body).thenApply(response -> {
+            if (body.isReadable() && response.status().code() >= 300) {
+                // A server that refuses an upload may close the connection without announcing it.
+                connection.close();
+            } else if (connection.tryMarkIdle()) {
+                idleConnections.addFirst(connection);
             }
-        }
-        return connect();
+            return response;
+        });
     }
 
-    private HttpConnection connect() throws IOException {
+    private HttpConnection connect() {
+        try {
+            if (closed) {
+                throw new IOException("the transport is closed");
+            }
+            return openConnection();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private HttpConnection openConnection() throws IOException {
         // Resolved here, since resolution blocks. A random address spreads the load and avoids a failed one on retry.
         InetAddress[] addresses = InetAddress.getAllByName(host);
         ChannelFuture connected = bootstrap

@@ -29,6 +29,9 @@ final class RequestSigner {
     private static final DateTimeFormatter TIMESTAMP_FORMAT =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
+    /** Far below both the clock skew that S3 accepts and the remaining lifetime at which credentials are refreshed. */
+    private static final long MAX_CONTEXT_AGE_SECONDS = 5;
+
     private final BucketEndpoint endpoint;
     private final String hostHeader;
     private final AwsCredentialsProvider credentialsProvider;
@@ -46,7 +49,22 @@ final class RequestSigner {
 
     /** Completes {@code request} and signs it at {@code timeMillis}. May block while the credentials are refreshed. */
     RequestHead sign(S3Request request, long timeMillis) {
-        SigningContext context = resolveContext(TimeUnit.MILLISECONDS.toSeconds(timeMillis));
+        return signInContext(request, resolveContext(TimeUnit.MILLISECONDS.toSeconds(timeMillis)));
+    }
+
+    /** Signs with the credentials and time of a recent {@link #sign} call, or returns null if there was none. Never blocks. */
+    @Nullable
+    RequestHead trySign(S3Request request, long timeMillis) {
+        SigningContext context = cachedContext;
+        if (context == null
+                || Math.abs(TimeUnit.MILLISECONDS.toSeconds(timeMillis) - context.epochSecond())
+                        > MAX_CONTEXT_AGE_SECONDS) {
+            return null;
+        }
+        return signInContext(request, context);
+    }
+
+    private RequestHead signInContext(S3Request request, SigningContext context) {
         request.putHeader("host", hostHeader)
                 .putHeader("x-amz-content-sha256", UNSIGNED_PAYLOAD)
                 .putHeader("x-amz-date", context.timestamp());

@@ -13,6 +13,7 @@ import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.http.HttpTransport;
 import io.epochstore.objectstore.http.RequestHead;
 import io.epochstore.runtime.Clock;
+import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -23,6 +24,8 @@ import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -57,16 +60,17 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        checkArgument(content.isReadable(), "content of %s is empty", key);
-        S3Request request = newObjectRequest(HttpMethod.PUT, key)
-                .putHeader("if-none-match", "*")
-                .putHeader("x-amz-checksum-crc32c", S3Protocol.computeChecksum(content));
-        return call("PUT", key, request, content, response -> switch (response.status()
-                .code()) {
-            case 200 -> CreateResult.CREATED;
-            case 412 -> CreateResult.ALREADY_EXISTS;
-            default -> throw ErrorResponseException.decode(response);
-        });
+        return call("PUT", key, newCreateRequest(key, content), content, S3ObjectStore::decodeCreateResult);
+    }
+
+    @Override
+    public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
+        RequestHead head = signer.trySign(newCreateRequest(key, content), getSigningTimeMillis());
+        if (head == null) {
+            return ObjectStore.super.createAsync(key, content, scheduler);
+        }
+        CompletableFuture<FullHttpResponse> response = send(head, content);
+        return response.handle((_, _) -> awaitResult("PUT", key, () -> response, S3ObjectStore::decodeCreateResult));
     }
 
     @Override
@@ -181,9 +185,25 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         return new S3Request(method, bucketUrl.getRawPath() + "/" + S3Protocol.encodeKey(uri.prefix() + key));
     }
 
+    private S3Request newCreateRequest(String key, ByteBuf content) {
+        checkArgument(content.isReadable(), "content of %s is empty", key);
+        return newObjectRequest(HttpMethod.PUT, key)
+                .putHeader("if-none-match", "*")
+                .putHeader("x-amz-checksum-crc32c", S3Protocol.computeChecksum(content));
+    }
+
     private <T> T call(String operation, String key, S3Request request, ByteBuf body, ResponseDecoder<T> decoder) {
+        return awaitResult(operation, key, () -> send(signer.sign(request, getSigningTimeMillis()), body), decoder);
+    }
+
+    /** Waits for the response and decodes it. Translates all failures, including those of {@code exchange} itself. */
+    private <T> T awaitResult(
+            String operation,
+            String key,
+            Supplier<CompletableFuture<FullHttpResponse>> exchange,
+            ResponseDecoder<T> decoder) {
         try {
-            FullHttpResponse response = send(request, body);
+            FullHttpResponse response = HttpTransport.awaitResponse(exchange.get());
             try {
                 return decoder.decode(response);
             } finally {
@@ -196,18 +216,28 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         }
     }
 
-    private FullHttpResponse send(S3Request unsignedRequest, ByteBuf body) throws IOException {
-        // Signing by the store's clock lets a node with a wrong clock work from its second request on.
-        RequestHead request =
-                signer.sign(unsignedRequest, storeClock.estimateTimeMillis().orElseGet(clock::currentTimeMillis));
-        request.addHeader("user-agent", userAgent);
+    /** Signing by the store's clock lets a node with a wrong clock work from its second request on. */
+    private long getSigningTimeMillis() {
+        return storeClock.estimateTimeMillis().orElseGet(clock::currentTimeMillis);
+    }
+
+    private CompletableFuture<FullHttpResponse> send(RequestHead head, ByteBuf body) {
         long startNanos = clock.nanoTime();
-        FullHttpResponse response = transport.send(request, body);
-        Long dateMillis = dateParser.parseMillis(response.headers().get(HttpHeaderNames.DATE));
-        if (dateMillis != null) {
-            storeClock.recordResponse(startNanos, dateMillis);
-        }
-        return response;
+        return transport.send(head.addHeader("user-agent", userAgent), body).thenApply(response -> {
+            Long dateMillis = dateParser.parseMillis(response.headers().get(HttpHeaderNames.DATE));
+            if (dateMillis != null) {
+                storeClock.recordResponse(startNanos, dateMillis);
+            }
+            return response;
+        });
+    }
+
+    private static CreateResult decodeCreateResult(FullHttpResponse response) throws ErrorResponseException {
+        return switch (response.status().code()) {
+            case 200 -> CreateResult.CREATED;
+            case 412 -> CreateResult.ALREADY_EXISTS;
+            default -> throw ErrorResponseException.decode(response);
+        };
     }
 
     private static FullHttpResponse requireSuccess(FullHttpResponse response) throws ErrorResponseException {

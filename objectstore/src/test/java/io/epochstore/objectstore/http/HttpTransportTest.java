@@ -112,7 +112,7 @@ class HttpTransportTest {
         var request = new RequestHead(HttpMethod.PUT, path);
         ByteBuf body = allocator.buffer(length).writeBytes(bytes);
         try {
-            FullHttpResponse response = transport.send(request, body);
+            FullHttpResponse response = HttpTransport.awaitResponse(transport.send(request, body));
             assertThat(ByteBufUtil.getBytes(response.content())).isEqualTo(bytes);
             response.release();
         } finally {

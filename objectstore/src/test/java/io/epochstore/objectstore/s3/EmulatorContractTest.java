@@ -2,6 +2,7 @@ package io.epochstore.objectstore.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.epochstore.emulator.Emulator;
 import io.epochstore.emulator.EmulatorOptions;
 import io.epochstore.emulator.control.FaultAction;
@@ -9,7 +10,12 @@ import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -57,6 +63,25 @@ class EmulatorContractTest extends ObjectStoreContract {
     }
 
     @Test
+    void asyncCreateNeedsNoTaskAfterFirstRequest() {
+        assertThat(createAsync(store, environment.scheduler())).isEqualTo(CreateResult.CREATED);
+        Scheduler unusable = Reflection.newProxy(Scheduler.class, (_, method, _) -> {
+            throw new AssertionError("unexpected call of " + method.getName());
+        });
+        assertThat(createAsync(store, unusable)).isEqualTo(CreateResult.ALREADY_EXISTS);
+        injectOnce(new FaultAction.Fail(503));
+        assertFailure(() -> createAsync(store, unusable), Kind.THROTTLED, "c0/key");
+    }
+
+    @Test
+    void asyncCreateIsRetriedAfterLostResponse() {
+        assertThat(store.exists("c0/key")).isFalse();
+        injectOnce(new FaultAction.LoseResponse());
+        var retrying = new RetryingObjectStore(store, environment, RetryPolicy.BOUNDED);
+        assertThat(createAsync(retrying, environment.scheduler())).isEqualTo(CreateResult.ALREADY_EXISTS);
+    }
+
+    @Test
     void shortResponseIsNeverReturned() {
         create("c0/key", createBytes(1_000_000));
         injectOnce(new FaultAction.ShortRead());
@@ -72,6 +97,12 @@ class EmulatorContractTest extends ObjectStoreContract {
         DeleteResult result = store.delete(List.of("kept", "deleted"));
         assertThat(result.deletedKeys()).containsExactly("deleted");
         assertThat(result.failures()).map(DeleteResult.Failure::key).containsExactly("kept");
+    }
+
+    private CreateResult createAsync(ObjectStore target, Scheduler scheduler) {
+        return environment
+                .scheduler()
+                .await(target.createAsync("c0/key", Unpooled.wrappedBuffer(createBytes(10)), scheduler));
     }
 
     private void injectOnce(FaultAction action) {

@@ -87,6 +87,17 @@ class RequestSignerTest {
     }
 
     @Test
+    void signsWithoutBlockingOnlyWithRecentCredentials() {
+        var signer = new RequestSigner(
+                BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1")), credentials::next);
+        var request = new S3Request(HttpMethod.GET, "");
+        assertThat(signer.trySign(request, 0)).isNull();
+        HttpHeaders expected = signRequest(signer);
+        assertThat(parseHeaders(signer.trySign(request, 5000))).isEqualTo(expected);
+        assertThat(signer.trySign(request, 6000)).isNull();
+    }
+
+    @Test
     void refusesLineBreakInHeaderValue() {
         BucketEndpoint endpoint = BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1"));
         var signer = new RequestSigner(endpoint, () -> AwsSessionCredentials.create("id", "secret", "one\r\ntwo"));

@@ -15,6 +15,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -71,6 +72,11 @@ final class MonitoredBucket implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
+        return creates.trackAsyncRequest(delegate.createAsync(key, content, scheduler));
+    }
+
+    @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
         return reads.trackRequest(() -> delegate.read(key, range));
     }
@@ -112,9 +118,7 @@ final class MonitoredBucket implements ObjectStore {
             inFlightCount.incrementAndGet();
             try {
                 T response = request.get();
-                lastRequestFailed = false;
-                stalledTicks.set(0);
-                ticksSinceResponse.set(0);
+                recordResponse();
                 return response;
             } catch (ObjectStoreException failure) {
                 lastRequestFailed = true;
@@ -122,6 +126,24 @@ final class MonitoredBucket implements ObjectStore {
             } finally {
                 inFlightCount.decrementAndGet();
             }
+        }
+
+        <T> CompletableFuture<T> trackAsyncRequest(CompletableFuture<T> request) {
+            inFlightCount.incrementAndGet();
+            return request.whenComplete((_, failure) -> {
+                if (failure == null) {
+                    recordResponse();
+                } else {
+                    lastRequestFailed = true;
+                }
+                inFlightCount.decrementAndGet();
+            });
+        }
+
+        private void recordResponse() {
+            lastRequestFailed = false;
+            stalledTicks.set(0);
+            ticksSinceResponse.set(0);
         }
     }
 }
