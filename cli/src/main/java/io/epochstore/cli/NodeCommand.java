@@ -98,8 +98,7 @@ final class NodeCommand implements Callable<Integer> {
             paramLabel = "N",
             converter = Quantities.CountConverter.class,
             description = "Threads for sockets and containers.")
-    private int eventLoopCount = Math.min(
-            Integer.getInteger("experiment.eventLoops", 4), Runtime.getRuntime().availableProcessors());
+    private int eventLoopCount = Math.min(4, Runtime.getRuntime().availableProcessors());
 
     @Option(
             names = "--max-connections",
@@ -131,19 +130,9 @@ final class NodeCommand implements Callable<Integer> {
             return 0;
         }
         Environment environment = SystemEnvironment.create();
-        var allocator = new RegionAllocator(
-                Long.getLong("experiment.regionBytes", PlatformDependent.maxDirectMemory()), ByteBufAllocator.DEFAULT);
+        var allocator = new RegionAllocator(PlatformDependent.maxDirectMemory(), ByteBufAllocator.DEFAULT);
         try (S3Stores stores = S3Stores.open(storeUris, environment, allocator, nodeId)) {
-            Node node = Node.start(
-                    config,
-                    verifyStore(stores, environment),
-                    stores.getBuckets().stream()
-                            .map(bucket -> System.getProperty("experiment.spool") == null
-                                    ? bucket
-                                    : new SpoolingObjectStore(
-                                            bucket, Path.of(System.getProperty("experiment.spool")), allocator))
-                            .toList(),
-                    allocator);
+            Node node = Node.start(config, verifyStore(stores, environment), stores.getBuckets(), allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
             while (!node.awaitAdmission(ADMISSION_WARNING_INTERVAL)) {

@@ -15,15 +15,10 @@ import java.time.Duration;
  */
 public record CheckpointSettings(
         int logBytes, int logChunks, Duration maxDelay, int segmentChunkBytes, int maxConcurrency) {
-    private static final int SCALE = Integer.getInteger("experiment.checkpointScale", 1);
-    private static final int LOG_BYTES_LIMIT = 64_000_000 * SCALE;
+    private static final int LOG_BYTES_LIMIT = 64_000_000;
 
-    public static final CheckpointSettings DEFAULT = new CheckpointSettings(
-            LOG_BYTES_LIMIT,
-            128 * SCALE,
-            Duration.ofSeconds(15L * SCALE),
-            Integer.getInteger("experiment.chunkBytes", 8_000_000),
-            8);
+    public static final CheckpointSettings DEFAULT =
+            new CheckpointSettings(LOG_BYTES_LIMIT, 128, Duration.ofSeconds(15), 8_000_000, 8);
 
     public CheckpointSettings {
         checkArgument(

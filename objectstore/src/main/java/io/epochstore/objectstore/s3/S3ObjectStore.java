@@ -33,8 +33,6 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /** One prefix of one S3 bucket. Each call makes a single attempt. */
 final class S3ObjectStore implements ObjectStore, AutoCloseable {
-    private static final boolean BLOCKING_CREATE = Boolean.getBoolean("experiment.blockingCreate");
-
     private final StoreUri uri;
     private final URI bucketUrl;
     private final RequestSigner signer;
@@ -67,8 +65,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
-        RequestHead head =
-                BLOCKING_CREATE ? null : signer.trySign(newCreateRequest(key, content), getSigningTimeMillis());
+        RequestHead head = signer.trySign(newCreateRequest(key, content), getSigningTimeMillis());
         if (head == null) {
             return ObjectStore.super.createAsync(key, content, scheduler);
         }

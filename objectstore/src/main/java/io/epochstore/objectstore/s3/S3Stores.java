@@ -20,7 +20,7 @@ import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
  */
 public final class S3Stores implements AutoCloseable {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
-    private static final int MAX_EVENT_LOOP_COUNT = Integer.getInteger("experiment.storeLoops", 4);
+    private static final int MAX_EVENT_LOOP_COUNT = 4;
 
     private final DefaultCredentialsProvider credentials = DefaultCredentialsProvider.builder()
             .asyncCredentialUpdateEnabled(true)
