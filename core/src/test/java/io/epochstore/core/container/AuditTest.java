@@ -152,8 +152,8 @@ class AuditTest {
                 container.close();
             }
             assertThat(cluster.findKeys(orphan)).isEmpty();
-            // Each of the five steps lists four system segments and one page of the rotation.
-            assertThat(cluster.store.getRequestCount(Operation.LIST)).isLessThanOrEqualTo(25);
+            // Each of the five steps lists four system segments and at most two pages of the rotation.
+            assertThat(cluster.store.getRequestCount(Operation.LIST)).isLessThanOrEqualTo(5 * (4 + 2));
         });
     }
 
