@@ -39,3 +39,44 @@ One-line changes, each run with seeds 1 to 100. The unchanged code failed none.
 
 The last mutant cannot lose data: a newer epoch exists only after the auditor's journal is sealed, so the mark never commits.
 The two before it show that 100 seeds are too few to rely on.
+
+## Independent review
+
+A second engineer, who had written neither the product nor the test, reviewed the three corrections above.
+
+| Correction | As strict as before? | Change |
+|---|---|---|
+| Retried creation | No. Every creation with a token lost its state check, not only retries. | `SegmentsAreCreatedOnce` |
+| Handoff timeout | No. It also hid a prefetch or handoff that hangs on a running node. | They count as requests that must be answered. |
+| Closing zombies | No. It hid a zombie that never stops. | Each zombie gets a query and must terminate by itself. |
+
+Other gaps were closed too. Unanswered requests were counted only after `close`, which answers them all. A takeover followed
+the faults at once, which hid blocked owners. Rejections were not checked for fencing. Retention was not checked on deleted
+segments, and a replaced policy could explain any truncation. `fsck` shares `KeyClassifier` with the audit, so `StoreMonitor`
+now checks permanent objects without it.
+
+### Defects in the product
+
+None lost data. The first three need deletions to fail or lag for seconds, which independent faults per request never caused.
+
+| Symptom | Evidence | Cause | Fix |
+|---|---|---|---|
+| Epoch records grew without bound. | 10,258 bytes after 150 takeovers with all deletions refused; now below 4,096 | Ranges of different epochs never coalesce, and only a deletion removed one. | `GarbageSpill` moves marks into the tables. |
+| A request to collect stopped the container. | 8 of 300 seeds | The collector's `ObjectStoreException` was treated as fatal to the epoch. | The request fails as `OVERLOADED`. |
+| The garbage backlog grew while the collector was behind. | 1 of 3,300 seeds: about 1,900 marks for 500 objects | The audit saw marks in the journal but not in the tables, so each pass marked the backlog again. | It scans the garbage table first. That seed's samples now peak at 242 marks. |
+| A handoff of a fenced instance logged a container failure. | 92 such log entries in one test run | The refusal was reported as a failure after termination. | It is ignored then. |
+
+A wrong guess about the third: that spilled marks starved under the small batch size. Exempting them from it made the seed
+pass, but the backlog still took 279 simulated seconds to drain, so that change was discarded.
+
+### Defects in the new checks
+
+- 3 of 300 seeds: an epoch that starts while the store's clock is behind also follows that clock when it next steps back. The
+  documented exemption now lasts for the epoch. Dating commits by the later of the two clocks would remove the exemption, but
+  then one node with a fast clock would suspend a container's retention and lookups by time for as long as the skew.
+- A delayed append of a generation that its own writer had replaced was taken for evidence of expiry.
+- 2 of 3,300 seeds: so was the refusal of a duplicate of an answered open. A row that expires while the writer's first append is
+  in flight is rebuilt from that append, without its open token. The refusal names the current generation, so nothing is fenced.
+
+The first version of the mutant `audit-own-seal` also marked the owner's record in flight, and was caught for that. It now
+marks only seals.

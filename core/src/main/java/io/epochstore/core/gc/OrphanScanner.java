@@ -8,9 +8,12 @@ import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.Parallel;
 import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.objectstore.ListPage;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class OrphanScanner {
     private static final Logger LOGGER = LoggerFactory.getLogger(OrphanScanner.class);
     private static final List<String> SYSTEM_SEGMENT_PREFIXES = List.of("log/", "journal/", "pack/", "table/");
+
+    /** A chunk whose mark lies deeper in the garbage queue is marked twice, which costs one redundant deletion. */
+    private static final int MAX_SCANNED_MARKS = 16_384;
 
     private final MaintenanceContext context;
     private final ContainerStore store;
@@ -96,9 +102,10 @@ final class OrphanScanner {
                     unknownKeys.size(),
                     CharMatcher.javaIsoControl().replaceFrom(unknownKeys.getFirst(), '?'));
         }
-        List<ChunkKey> orphans = selectKeys(storedKeys, statuses, KeyStatus.UNREFERENCED).stream()
+        List<ChunkKey> unreferenced = selectKeys(storedKeys, statuses, KeyStatus.UNREFERENCED).stream()
                 .map(key -> ChunkKey.parse(key).orElseThrow())
                 .toList();
+        List<ChunkKey> orphans = context.host().readDurable(version -> omitMarked(version.metadata(), unreferenced));
         if (!orphans.isEmpty()) {
             LOGGER.info(
                     "Container {}: the audit marks {} unreferenced chunks, first {}",
@@ -112,6 +119,16 @@ final class OrphanScanner {
                             transaction -> orphans.forEach(
                                     key -> transaction.rows().addGarbage(key, /* sizeBytes= */ 0, timeMillis))));
         }
+    }
+
+    /** Marking a backlog again at every audit would make it grow while the collector is behind. */
+    private static List<ChunkKey> omitMarked(MetadataView rows, List<ChunkKey> keys) {
+        if (keys.isEmpty()) {
+            return keys;
+        }
+        Set<ChunkKey> unmarked = new LinkedHashSet<>(keys);
+        rows.scanGarbage().limit(MAX_SCANNED_MARKS).forEach(row -> unmarked.remove(row.key()));
+        return List.copyOf(unmarked);
     }
 
     private static List<String> selectKeys(List<String> keys, List<KeyStatus> statuses, KeyStatus status) {

@@ -141,6 +141,24 @@ class CollectionTest {
     }
 
     @Test
+    void auditDoesNotMarkTheBacklogAgain() {
+        runScenario(SMALL_BATCHES, cluster -> {
+            Container container = cluster.openContainer("a");
+            int chunkCount = 100;
+            Writer writer = writeChunks(cluster, container, chunkCount);
+            injectDeleteFault(cluster, new StoreFault.Fail(ObjectStoreException.Kind.THROTTLED));
+            cluster.await(container.deleteSegment(writer.segmentId()));
+            cluster.sleepMillis(120_000);
+            long initialCount = container.getStatus().backlog().gc().garbageChunks();
+
+            cluster.sleepMillis(DEFAULT.auditRotationInterval().multipliedBy(20).toMillis());
+            assertThat(initialCount).isGreaterThan(chunkCount);
+            assertThat(container.getStatus().backlog().gc().garbageChunks() - initialCount)
+                    .isLessThan(chunkCount);
+        });
+    }
+
+    @Test
     void journalStaysBoundedWhileDeletionsFail() {
         runScenario(cluster -> {
             injectDeleteFault(cluster, new StoreFault.Fail(ObjectStoreException.Kind.REJECTED));

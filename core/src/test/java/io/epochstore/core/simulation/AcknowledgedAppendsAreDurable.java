@@ -7,6 +7,7 @@ import io.epochstore.core.simulation.History.DeleteRequested;
 import io.epochstore.core.simulation.History.Delivered;
 import io.epochstore.core.simulation.History.Observed;
 import io.epochstore.core.simulation.History.RetentionRequested;
+import io.epochstore.core.simulation.History.RetentionSet;
 import io.epochstore.core.simulation.History.Span;
 import io.epochstore.core.simulation.History.TruncateRequested;
 import java.nio.ByteBuffer;
@@ -66,6 +67,7 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
     private void checkTruncation(History segment, Collection<Acknowledged> appends, CommitTimes commitTimes) {
         List<TruncateRequested> truncations = segment.getEvents(TruncateRequested.class);
         List<RetentionRequested> policies = segment.getEvents(RetentionRequested.class);
+        List<RetentionSet> responses = segment.getEvents(RetentionSet.class);
 
         for (Observed observed : segment.getEvents(Observed.class)) {
             Span span = observed.span();
@@ -75,11 +77,22 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
                                     .mapToLong(TruncateRequested::offset),
                             policies.stream()
                                     .filter(request -> request.tick() < span.endTick())
-                                    .mapToLong(request ->
-                                            computeRetentionLimit(request.policy(), appends, commitTimes, observed)))
+                                    .mapToLong(request -> Math.min(
+                                            computeRetentionLimit(request.policy(), appends, commitTimes, observed),
+                                            findOffsetAtReplacement(request, responses))))
                     .reduce(0, Math::max);
             require(observed.info().startOffset() <= limit, "%s is truncated beyond offset %s", observed, limit);
         }
+    }
+
+    /** Returns the start offset at which a later policy certainly replaced that of {@code request}. */
+    private static long findOffsetAtReplacement(RetentionRequested request, List<RetentionSet> responses) {
+        return responses.stream()
+                .filter(response -> response.request().equals(request))
+                .flatMap(response ->
+                        responses.stream().filter(later -> response.span().precedes(later.span())))
+                .mapToLong(RetentionSet::startOffset)
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** Returns the highest start offset that {@code policy} permits in {@code observed}. */

@@ -117,6 +117,14 @@ final class History {
 
     record RetentionRequested(long segmentId, RetentionPolicy policy, long tick) implements SegmentEvent {}
 
+    /** The response to {@code request}. */
+    record RetentionSet(RetentionRequested request, long startOffset, Span span) implements SegmentEvent {
+        @Override
+        public long segmentId() {
+            return request.segmentId();
+        }
+    }
+
     record DeleteRequested(long segmentId, long tick) implements SegmentEvent {}
 
     record TakeoverCompleted(ContainerStatus.TakeoverCost cost, boolean faultFree) implements Event {}

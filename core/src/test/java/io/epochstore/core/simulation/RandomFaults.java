@@ -51,7 +51,7 @@ final class RandomFaults {
         requestsPerStoreFault = choices.drawMagnitude(8, 300);
         requestsPerProcessFault =
                 choices.drawMagnitude(40, 1000) * cluster.getContainerIds().size();
-        maxMoveIntervalMillis = choices.drawMagnitude(3000, 20_000);
+        maxMoveIntervalMillis = choices.drawMagnitude(1000, 20_000);
         stepsPerClockFault = choices.drawMagnitude(30, 500);
         stepsPerOutage = choices.drawMagnitude(50, 1000);
     }

@@ -19,8 +19,8 @@ import java.util.function.Function;
 /** One client request, as it runs in a task of the serving node. It records responses even after its client has timed out. */
 final class RequestContext {
     /** These say nothing about the container's state, so a fenced owner may return them. */
-    private static final Set<ErrorCode> RETRYABLE_CODES =
-            EnumSet.of(ErrorCode.NOT_OWNER, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED);
+    private static final Set<ErrorCode> STATELESS_CODES =
+            EnumSet.of(ErrorCode.NOT_OWNER, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED, ErrorCode.DATA_CORRUPTED);
 
     private final String name;
     private final Simulation simulation;
@@ -57,7 +57,7 @@ final class RequestContext {
         } catch (ContainerException failure) {
             history.countIf(failure.getCode() == ErrorCode.OUTCOME_UNKNOWN, RarePath.OUTCOME_UNKNOWN);
             history.countIf(failure.getCode() == ErrorCode.OVERLOADED, RarePath.OVERLOADED);
-            if (!RETRYABLE_CODES.contains(failure.getCode())) {
+            if (!STATELESS_CODES.contains(failure.getCode())) {
                 history.addEvent(new Answered(name, finishSpan()));
             }
             throw failure;

@@ -22,8 +22,8 @@ final class RunChecker {
     public static void main(String[] arguments) {
         var checker = new RunChecker();
         long lastSeed = Long.parseLong(arguments[1]);
-        int batchSize = 4 * Runtime.getRuntime().availableProcessors();
-        for (long seed = Long.parseLong(arguments[0]); seed <= lastSeed; seed += batchSize) {
+        long seed = Long.parseLong(arguments[0]);
+        for (long batchSize = 1; seed <= lastSeed; seed += batchSize, batchSize *= 2) {
             List<AssertionError> failures = checker.checkSeeds(seed, Math.min(batchSize, lastSeed - seed + 1));
             if (!failures.isEmpty()) {
                 System.out.println(failures.getFirst().getMessage());

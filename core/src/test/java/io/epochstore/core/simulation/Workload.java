@@ -8,6 +8,7 @@ import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Created;
 import io.epochstore.core.simulation.History.DeleteRequested;
 import io.epochstore.core.simulation.History.RetentionRequested;
+import io.epochstore.core.simulation.History.RetentionSet;
 import io.epochstore.core.simulation.History.TruncateRequested;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.Simulation;
@@ -174,8 +175,11 @@ final class Workload {
         var policy = new RetentionPolicy(
                 choices.drawOneIn(2) ? 0 : choices.drawMagnitude(1000, 60_000),
                 choices.drawOneIn(2) ? 0 : choices.drawMagnitude(100, 10_000));
-        history.addEvent(new RetentionRequested(segmentId, policy, history.advanceTick()));
-        context.recordInfo(context.callSegment(segmentId, container -> container.setRetention(segmentId, policy)));
+        var request = new RetentionRequested(segmentId, policy, history.advanceTick());
+        history.addEvent(request);
+        SegmentInfo info = context.recordInfo(
+                context.callSegment(segmentId, container -> container.setRetention(segmentId, policy)));
+        history.addEvent(new RetentionSet(request, info.startOffset(), context.finishSpan()));
     }
 
     /** Waits only briefly, so that long requests overlap with later ones. */

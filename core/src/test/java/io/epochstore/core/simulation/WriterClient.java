@@ -7,6 +7,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.simulation.History.Abandoned;
 import io.epochstore.core.simulation.History.Absent;
@@ -39,8 +40,14 @@ final class WriterClient {
     private final int containerId;
     private final long openMillis;
     private final Duration idleTimeout;
+
+    /** Whether opens carry a token and an expected generation, so that a delayed attempt cannot fence this writer. */
+    private final boolean conditional;
+
     private final List<Payload> pending = new ArrayList<>();
     private OptionalLong generation = OptionalLong.empty();
+    private long lastGeneration;
+    private long openToken;
     private long acknowledgedSequence;
     private long lastEndOffset;
     private boolean writable = true;
@@ -53,6 +60,7 @@ final class WriterClient {
         choices = run.choices();
         containerId = SimulatedCluster.getContainerId(segmentId);
         openMillis = simulation.getTimeMillis();
+        conditional = choices.drawOneIn(2);
         idleTimeout = run.cluster().getConfig().gc().writerIdleTimeout();
         key = new WriterKey(
                 segmentId,
@@ -77,11 +85,16 @@ final class WriterClient {
     private void openWriter() {
         generation = OptionalLong.empty();
         long minSequence = acknowledgedSequence;
+        var opening = new WriterOpening(key, conditional ? OptionalLong.of(lastGeneration) : OptionalLong.empty());
+        openToken = conditional ? lastGeneration + 1 : 0;
+        long sentToken = openToken;
         var response = router.sendRequest(containerId, "open-writer", context -> {
-            Outcome<OpenedWriter> outcome = context.callContainer(container -> container.openWriters(List.of(key)))
+            Outcome<OpenedWriter> outcome = context.callContainer(
+                            container -> container.openWritersConditionally(List.of(opening), sentToken))
                     .getFirst();
-            if (outcome instanceof Outcome.Success<OpenedWriter>(OpenedWriter opened)
-                    && opened.lastSequence() < minSequence) {
+            if (showsExpiry(outcome, sentToken)
+                    || (outcome instanceof Outcome.Success<OpenedWriter>(OpenedWriter opened)
+                            && opened.lastSequence() < minSequence)) {
                 recordExpiry(context);
             }
             return outcome;
@@ -93,13 +106,26 @@ final class WriterClient {
                         // Either no append was applied, or the row has expired.
                         abandonWriter();
                     }
-                    generation = OptionalLong.of(opened.generation());
+                    lastGeneration = opened.generation();
+                    generation = OptionalLong.of(lastGeneration);
                     // Later sequences get new content, so an append of a fenced generation would be detected.
                     pending.removeIf(payload -> payload.sequence() > opened.lastSequence());
                 }
                 case Outcome.Failure<OpenedWriter> failure -> handleRejection(failure);
             }
         });
+    }
+
+    /** Only an expiry can fence a conditional writer, unless it has begun another open since {@code sentToken}. */
+    private boolean showsExpiry(Outcome<?> outcome, long sentToken) {
+        return outcome instanceof Outcome.Failure<?> failure
+                && switch (failure.code()) {
+                    case WRITER_NOT_FOUND -> true;
+                    case WRITER_FENCED -> conditional && sentToken == openToken;
+                    // A duplicate of an answered open may be refused; the current generation shows that the row exists.
+                    case VERSION_MISMATCH -> sentToken == openToken && failure.offset() != lastGeneration;
+                    default -> false;
+                };
     }
 
     private void abandonWriter() {
@@ -151,9 +177,13 @@ final class WriterClient {
     }
 
     private void handleRejection(Outcome.Failure<?> failure) {
+        if (showsExpiry(failure, openToken)) {
+            abandonWriter();
+            return;
+        }
         switch (failure.code()) {
             case SEGMENT_NOT_FOUND, SEGMENT_SEALED -> writable = false;
-            case WRITER_NOT_FOUND -> abandonWriter();
+
             case WRITER_FENCED -> {
                 history.getRarePaths().add(RarePath.WRITER_FENCED);
                 generation = OptionalLong.empty();
@@ -164,6 +194,7 @@ final class WriterClient {
 
     private CompletableFuture<Optional<List<Outcome<Long>>>> sendBatch(List<Payload> payloads) {
         List<Append> appends = payloads.stream().map(this::buildAppend).toList();
+        long sentToken = openToken;
         // Overwriting the payloads exposes any use after their release.
         Runnable releasePayloads = () -> appends.forEach(append ->
                 append.payload().setZero(0, append.payload().capacity()).release());
@@ -180,8 +211,7 @@ final class WriterClient {
                     case Outcome.Failure<Long> _ -> {}
                 }
             }
-            if (outcomes.getFirst() instanceof Outcome.Failure<Long> failure
-                    && failure.code() == ErrorCode.WRITER_NOT_FOUND) {
+            if (showsExpiry(outcomes.getFirst(), sentToken)) {
                 recordExpiry(context);
             }
             return outcomes;
