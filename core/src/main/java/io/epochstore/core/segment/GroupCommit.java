@@ -197,9 +197,12 @@ final class GroupCommit implements LogWriter.Listener {
     @Override
     public void onCommitted(LogChunk content) {
         Group group = inFlight.removeFirst();
-        var chunk = new LiveChunk(content, group.chargedBytes);
+        long requestBytes = (long) content.header().getAppendCount()
+                * (MemoryAccount.OPERATION_BYTES - MemoryAccount.COMMITTED_APPEND_BYTES);
+        var chunk = new LiveChunk(content, group.chargedBytes - requestBytes);
         committedOffset = writer.getCommittedOffset();
         state.appendChunk(chunk);
+        account.release(requestBytes);
         group.commands.forEach(Command::reply);
         listener.onCommitted(chunk);
         if (drained != null && inFlight.isEmpty()) {

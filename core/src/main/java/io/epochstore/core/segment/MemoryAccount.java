@@ -19,6 +19,9 @@ public final class MemoryAccount {
      */
     static final int OPERATION_BYTES = 768;
 
+    /** The part of that charge that a committed append keeps: its encoded header, in the chunk and on the heap. */
+    static final int COMMITTED_APPEND_BYTES = 384;
+
     /** The charge for an operation that may contain a segment name. */
     static final int NAMED_OPERATION_BYTES = OPERATION_BYTES + Limits.MAX_NAME_BYTES;
 

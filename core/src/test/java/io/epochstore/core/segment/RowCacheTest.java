@@ -1,0 +1,42 @@
+package io.epochstore.core.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RowCacheTest {
+    private static final List<String> KEYS = List.of("a", "b", "c");
+
+    private final RowCache<String, String> cache = new RowCache<>(2);
+
+    @Test
+    void evictsTheOldestRowThatWasNotUsedAgain() {
+        loadRows(KEYS, 1);
+        loadRows(List.of("a"), 2);
+
+        cache.evict(2);
+
+        assertThat(loadRows(KEYS, 3)).containsExactly("b");
+    }
+
+    @Test
+    void keepsTheRowsOfUncommittedCommands() {
+        loadRows(KEYS, 1);
+        loadRows(KEYS, 2);
+
+        cache.evict(1);
+        cache.evict(1);
+
+        assertThat(loadRows(KEYS, 3)).isEmpty();
+    }
+
+    /** Pins {@code keys}, and returns those that were not cached. */
+    private List<String> loadRows(List<String> keys, long commandSerial) {
+        keys.forEach(key -> cache.pin(key, commandSerial));
+        RowCache.Load<String, String> load = cache.takeUnloaded();
+        load.install(Maps.toMap(keys, key -> key));
+        return load.getKeys();
+    }
+}
