@@ -24,6 +24,7 @@ import picocli.CommandLine.Spec;
         },
         subcommands = {
             PreloadCommand.class,
+            HostCommand.class,
             LoadCommand.class,
             ControlCommand.class,
             CheckCommand.class,

@@ -1,16 +1,22 @@
 package io.epochstore.cli.bench;
 
 import io.epochstore.harness.report.ClusterResult;
+import io.epochstore.harness.report.HostResult;
 import io.epochstore.harness.report.JsonFiles;
+import io.epochstore.harness.report.Report;
 import io.epochstore.harness.report.ReportMerger;
 import io.epochstore.harness.report.ShardResult;
+import io.epochstore.harness.report.Timeline;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The last step of a distributed run. */
@@ -26,6 +32,20 @@ final class MergeCommand implements Callable<Integer> {
             description = "The output of each 'bench check'.")
     private List<Path> shardFiles;
 
+    @Option(
+            names = "--hosts",
+            arity = "1..*",
+            paramLabel = "HOST_RESULT",
+            description = "The output of each 'bench host'.")
+    private List<Path> hostFiles = new ArrayList<>();
+
+    @Option(
+            names = "--timeline",
+            paramLabel = "FILE",
+            converter = OutputFileConverter.class,
+            description = "Receives throughput, latency and faults over time, as CSV.")
+    private @Nullable Path timelineFile;
+
     @Mixin
     private ReportOptions reportOptions;
 
@@ -36,6 +56,15 @@ final class MergeCommand implements Callable<Integer> {
         for (Path file : shardFiles) {
             shards.add(JsonFiles.readValue(file, ShardResult.class));
         }
-        return reportOptions.publishReport(ReportMerger.mergeResults(cluster, shards));
+        List<HostResult> hosts = new ArrayList<>();
+        for (Path file : hostFiles) {
+            hosts.add(JsonFiles.readValue(file, HostResult.class));
+        }
+        Report report =
+                ReportMerger.mergeResults(hosts.isEmpty() ? cluster : HostResult.mergeResults(cluster, hosts), shards);
+        if (timelineFile != null) {
+            Files.write(timelineFile, Timeline.formatCsv(cluster, shards));
+        }
+        return reportOptions.publishReport(report);
     }
 }

@@ -5,7 +5,7 @@ import java.time.Instant;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options that must be equal in every {@code bench load} and {@code bench control} of a run. */
+/** The options that must be equal in every {@code bench host}, {@code bench load} and {@code bench control} of a run. */
 final class ScheduleOptions {
     @Mixin
     private WorkloadOptions workloadOptions;

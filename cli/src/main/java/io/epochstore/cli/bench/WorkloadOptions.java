@@ -18,7 +18,7 @@ final class WorkloadOptions {
     private CommandSpec command;
 
     // Optional for the parser, which would otherwise require it in front of each subcommand of bench.
-    @Parameters(arity = "0..1", paramLabel = "WORKLOAD", description = "The workload file.")
+    @Parameters(index = "0", arity = "0..1", paramLabel = "WORKLOAD", description = "The workload file.")
     private @Nullable Path file;
 
     @Option(names = "--seed", paramLabel = "N", description = "Replaces the workload's seed.")

@@ -121,7 +121,7 @@ public final class DistributedBenchmark {
                 plannedChunks);
     }
 
-    private static void checkNotStarted(Interval phase, String advice) {
+    static void checkNotStarted(Interval phase, String advice) {
         long lateMillis = (RunClock.readMicros() - phase.startMicros()) / 1000;
         checkArgument(lateMillis <= 0, "this process is %s ms behind the schedule; %s", lateMillis, advice);
     }

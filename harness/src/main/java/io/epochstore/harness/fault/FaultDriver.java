@@ -38,7 +38,7 @@ public final class FaultDriver implements AutoCloseable {
     /**
      * Starts the schedule.
      *
-     * @param cluster empty if the processes run on other machines, where the operator injects their faults on time
+     * @param cluster empty if the processes run on other machines, whose hosts or operator inject their faults on time
      * @param listener receives a description of each fault when it starts and when it ends
      */
     public FaultDriver(
@@ -53,6 +53,9 @@ public final class FaultDriver implements AutoCloseable {
         context.workload()
                 .faults()
                 .forEach(fault -> tasks.startTask(fault.type().toString(), () -> runFault(fault)));
+        if (cluster.isEmpty()) {
+            tasks.startTask("host faults", this::recordHostFaults);
+        }
     }
 
     /** Blocks until every fault is undone, and returns the faults that were injected. */
@@ -159,7 +162,22 @@ public final class FaultDriver implements AutoCloseable {
         }
     }
 
+    /** Records the containers that each node owns when its host injects a fault. */
+    private void recordHostFaults() throws InterruptedException {
+        for (HostFault fault : HostFault.computeSchedule(context.workload())) {
+            Interval active = new Interval(
+                    context.window().resolveTime(fault.startSeconds()),
+                    context.window().resolveTime(fault.endSeconds()));
+            RunClock.sleepUntil(active.startMicros());
+            String nodeId = HostFault.formatNodeId(fault.nodeIndex());
+            log.addEvent(new FaultEvent(fault.type(), active, context.monitor().getContainerIds(nodeId)));
+        }
+    }
+
     private void observeExternalFault(Fault fault) throws InterruptedException {
+        if (HostFault.isScheduled(fault)) {
+            return;
+        }
         long startMicros = context.window().resolveTime(fault.atSeconds());
         Interval attributed =
                 Interval.ofSeconds(startMicros, fault.type().getCategory().isNodeFailure() ? ATTRIBUTION_SECONDS : 0);

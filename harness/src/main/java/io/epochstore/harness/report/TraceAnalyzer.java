@@ -31,6 +31,7 @@ public final class TraceAnalyzer {
     private final ImmutableListMultimap<Integer, Integer> disruptionIndexesByContainer;
     private final Map<Metric, Histogram> histograms = new EnumMap<>(Metric.class);
     private final long[] stallMicros;
+    private final Timeline timeline;
     private long acknowledgedAppends;
     private long acknowledgedBytes;
     private long timelyBytes;
@@ -39,6 +40,7 @@ public final class TraceAnalyzer {
 
     private TraceAnalyzer(ClusterResult cluster) {
         window = cluster.window();
+        timeline = new Timeline(window);
         disruptions = Disruption.findDisruptions(cluster.faults(), cluster.takeovers());
         disruptionIndexesByContainer = Multimaps.index(
                 IntStream.range(0, disruptions.size()).iterator(),
@@ -76,7 +78,8 @@ public final class TraceAnalyzer {
                 Map.copyOf(Maps.transformValues(histograms, Histograms::encodeHistogram)),
                 Longs.asList(stallMicros),
                 catchUpBytes,
-                catchUpMicros);
+                catchUpMicros,
+                timeline.toBuckets());
     }
 
     private void addAppend(int containerId, AcknowledgedAppend entry) {
@@ -90,6 +93,7 @@ public final class TraceAnalyzer {
         if (window.extendBy(TIMELY_MARGIN_SECONDS).contains(endMicros)) {
             timelyBytes += entry.append().length();
         }
+        timeline.addAppend(startMicros, endMicros, entry.append().length());
         addLatency(Metric.ACK, endMicros - startMicros);
         addIfSteady(Metric.STEADY_ACK, containerId, startMicros, endMicros);
         for (int index : disruptionIndexesByContainer.get(containerId)) {

@@ -18,4 +18,5 @@ public record TraceStatistics(
         Map<Metric, String> histograms,
         List<Long> stallMicros,
         long catchUpBytes,
-        long catchUpMicros) {}
+        long catchUpMicros,
+        List<Timeline.Bucket> timeline) {}

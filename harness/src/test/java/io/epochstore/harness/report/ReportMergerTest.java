@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -97,9 +98,46 @@ class ReportMergerTest {
     }
 
     @Test
+    void hostsContributeUsageUntilSettlingEndsAndTheirViolations() {
+        violations.add(ViolationKind.UNEXPECTED_EXIT, "example");
+        List<HostResult> hosts = createHosts(0, 109, 110, 200);
+
+        ClusterResult merged = HostResult.mergeResults(cluster, hosts);
+
+        assertThat(merged.cost().nodeCpuSeconds()).isEqualTo(55.0 * hosts.size());
+        assertThat(merged.cost().peakNodeRssBytes()).isEqualTo(110);
+        assertThat(merged.violations().countAll()).isEqualTo(hosts.size());
+    }
+
+    @Test
+    void refusesAMissingHostOrOneThatStoppedEarly() {
+        List<HostResult> hosts = createHosts(0, 109);
+
+        assertThatThrownBy(() -> HostResult.mergeResults(cluster, hosts.subList(1, hosts.size())))
+                .hasMessageContaining("hosts once");
+        assertThatThrownBy(() -> HostResult.mergeResults(cluster, hosts))
+                .hasMessageContaining("before the cluster had settled");
+    }
+
+    @Test
+    void timelineGroupsLatencyBySendTimeAndBytesByAcknowledgementTime() {
+        List<ShardResult> shards =
+                List.of(createShard(0, 0, Map.of(19.9, 0.2)), createShard(1, 0, Map.of(19.0, 0.1, 99.9, 0.2)));
+
+        assertThat(Timeline.formatCsv(cluster, shards))
+                .hasSize(101)
+                .contains(
+                        "19,1.0,100,200,200,0,",
+                        "20,1.0,,,,0,kill",
+                        "22,0.0,,,,1,kill",
+                        "50,0.0,,,,0,",
+                        "99,0.0,200,200,200,0,");
+    }
+
+    @Test
     void resultsSurviveSerialization(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("result.json");
-        for (Object result : List.of(cluster, createShard(0, 0, Map.of(21.0, 1.0)))) {
+        for (Object result : List.of(cluster, createHosts(0).getFirst(), createShard(0, 0, Map.of(21.0, 1.0)))) {
             JsonFiles.writeValue(file, result);
 
             assertThat((Object) JsonFiles.readValue(file, result.getClass())).isEqualTo(result);
@@ -119,6 +157,16 @@ class ReportMergerTest {
                 new Shard(containerId, 2), WINDOW, segment.getVerifiableLength(), sendLagMicros, 1, 0, 0);
         ShardTrace trace = new ShardTrace(summary, List.of(segment), List.of(), List.of(), List.of(), violations);
         return new ShardResult(summary, TraceAnalyzer.analyzeTrace(trace, cluster), 0, 0, 0, violations.toSummary());
+    }
+
+    /** Returns hosts whose nodes use half a core, and whose RSS grows by one byte a second. */
+    private List<HostResult> createHosts(int... sampleSeconds) {
+        List<HostResult.UsageSample> samples = IntStream.of(sampleSeconds)
+                .mapToObj(seconds -> new HostResult.UsageSample(toMicros(seconds), 3000 + seconds * 500L, seconds))
+                .toList();
+        return IntStream.range(0, cluster.workload().nodes())
+                .mapToObj(index -> new HostResult(index, WINDOW, samples, violations.toSummary()))
+                .toList();
     }
 
     private static Takeover createTakeover(int containerId, double servingSeconds) {
