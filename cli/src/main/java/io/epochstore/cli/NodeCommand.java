@@ -9,6 +9,8 @@ import io.epochstore.cli.config.NodeSecurityOptions;
 import io.epochstore.cli.config.Quantities;
 import io.epochstore.cli.config.SettingsLoader;
 import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.objectstore.HedgingObjectStore;
+import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.RetryingObjectStore;
 import io.epochstore.objectstore.s3.BucketFinding;
@@ -119,6 +121,16 @@ final class NodeCommand implements Callable<Integer> {
             description = "Start although a lifecycle rule or replication can lose data.")
     private boolean unsafeBucketAccepted;
 
+    // Hedging cuts the wait for a stalled request from the 10 s timeout to this delay. It is off because, without
+    // stalls, the same requests buy more as a shorter commit interval. Turn it on for a store whose single requests
+    // stall for seconds. See journal/commit-latency.md.
+    @Option(
+            names = "--hedge-delay",
+            paramLabel = "DURATION",
+            converter = Quantities.DurationConverter.class,
+            description = "Repeat a small store request that has taken this long; by default, never.")
+    private @Nullable Duration hedgeDelay;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         var settings = new SettingsLoader(command);
@@ -132,7 +144,7 @@ final class NodeCommand implements Callable<Integer> {
         Environment environment = SystemEnvironment.create();
         var allocator = new RegionAllocator(PlatformDependent.maxDirectMemory(), ByteBufAllocator.DEFAULT);
         try (S3Stores stores = S3Stores.open(storeUris, environment, allocator, nodeId)) {
-            Node node = Node.start(config, verifyStore(stores, environment), stores.getBuckets(), allocator);
+            Node node = Node.start(config, verifyStore(stores, environment), addHedging(stores.getBuckets(), environment), allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
             while (!node.awaitAdmission(ADMISSION_WARNING_INTERVAL)) {
@@ -167,6 +179,13 @@ final class NodeCommand implements Callable<Integer> {
                 security.createZooKeeperSecurity(identity, listener),
                 new ListenerLimits(maxConnections, maxStreamsPerConnection),
                 containers.createConfig());
+    }
+
+    private List<ObjectStore> addHedging(List<ObjectStore> buckets, Environment environment) {
+        Duration delay = hedgeDelay;
+        return delay == null
+                ? buckets
+                : buckets.stream().<ObjectStore>map(bucket -> new HedgingObjectStore(bucket, environment.scheduler(), delay)).toList();
     }
 
     private ClusterRecord verifyStore(S3Stores stores, Environment environment) {
