@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class GroupCommit implements LogWriter.Listener {
     /** Bounds the part of a log chunk that is not charged to its operations. */
     private static final int CHUNK_OVERHEAD_BYTES = 256;
+    /** With the default settings, containers above about 13 MB/s write twice an interval. */
+    private static final int MID_INTERVAL_SIZE_DIVISOR = 8;
 
     private final EpochContext context;
     private final CommitClock commitClock;
@@ -44,6 +46,7 @@ final class GroupCommit implements LogWriter.Listener {
     private Group open = new Group();
 
     private long nextWriteNanos;
+    private boolean intervalSplit;
     private long commitTimeMillis;
     private long appliedSerial;
 
@@ -157,13 +160,23 @@ final class GroupCommit implements LogWriter.Listener {
             return;
         }
         long delayNanos = nextWriteNanos - context.environment().clock().nanoTime();
-        if (delayNanos > 0 && open.chargedBytes < settings.targetChunkBytes()) {
+        if (delayNanos > 0 && open.chargedBytes < getDueBytes(delayNanos)) {
             timer.startIfIdle(Duration.ofNanos(delayNanos));
         } else if (isLiveLogFull()) {
             listener.onLiveLogFull();
         } else {
             writeOpenChunk();
         }
+    }
+
+    /**
+     * Returns the size at which the open chunk is written {@code delayNanos} before its deadline. A busy container also
+     * writes once in the middle fifth of an interval, where one more PUT shortens the wait of the most bytes.
+     */
+    private int getDueBytes(long delayNanos) {
+        long intervalNanos = settings.interval().toNanos();
+        boolean isMidInterval = Math.abs(delayNanos - intervalNanos / 2) <= intervalNanos / 10;
+        return isMidInterval && !intervalSplit ? settings.targetChunkBytes() / MID_INTERVAL_SIZE_DIVISOR : settings.targetChunkBytes();
     }
 
     private boolean isLiveLogFull() {
@@ -180,6 +193,7 @@ final class GroupCommit implements LogWriter.Listener {
         Clock clock = context.environment().clock();
         // Deadlines are multiples of the interval, so that all containers of a thread write in one wake-up.
         long intervalNanos = Math.max(1, settings.interval().toNanos());
+        intervalSplit = clock.nanoTime() - nextWriteNanos < 0;
         nextWriteNanos = (Math.floorDiv(clock.nanoTime(), intervalNanos) + 1) * intervalNanos;
         commitTimeMillis = Math.max(commitTimeMillis, commitClock.readTimeMillis());
         writer.write(openBatch, commitTimeMillis);
