@@ -144,7 +144,8 @@ final class NodeCommand implements Callable<Integer> {
         Environment environment = SystemEnvironment.create();
         var allocator = new RegionAllocator(PlatformDependent.maxDirectMemory(), ByteBufAllocator.DEFAULT);
         try (S3Stores stores = S3Stores.open(storeUris, environment, allocator, nodeId)) {
-            Node node = Node.start(config, verifyStore(stores, environment), addHedging(stores.getBuckets(), environment), allocator);
+            Node node = Node.start(
+                    config, verifyStore(stores, environment), addHedging(stores.getBuckets(), environment), allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
             while (!node.awaitAdmission(ADMISSION_WARNING_INTERVAL)) {
@@ -185,7 +186,9 @@ final class NodeCommand implements Callable<Integer> {
         Duration delay = hedgeDelay;
         return delay == null
                 ? buckets
-                : buckets.stream().<ObjectStore>map(bucket -> new HedgingObjectStore(bucket, environment.scheduler(), delay)).toList();
+                : buckets.stream()
+                        .<ObjectStore>map(bucket -> new HedgingObjectStore(bucket, environment.scheduler(), delay))
+                        .toList();
     }
 
     private ClusterRecord verifyStore(S3Stores stores, Environment environment) {

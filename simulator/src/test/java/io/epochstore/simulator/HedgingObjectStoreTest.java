@@ -53,7 +53,8 @@ class HedgingObjectStoreTest {
             ByteBuf content = allocator.buffer().writeByte(7);
             assertThat(client.create("key", content)).isEqualTo(CreateResult.CREATED);
             content.release();
-            assertThat(client.readBytes("key", ByteRange.of(0, 10)).orElseThrow()).containsExactly(7);
+            assertThat(client.readBytes("key", ByteRange.of(0, 10)).orElseThrow())
+                    .containsExactly(7);
             duration.set(simulation.getElapsedTime());
             environment.scheduler().sleep(STALL.multipliedBy(2));
         });

@@ -176,7 +176,9 @@ final class GroupCommit implements LogWriter.Listener {
     private int getDueBytes(long delayNanos) {
         long intervalNanos = settings.interval().toNanos();
         boolean isMidInterval = Math.abs(delayNanos - intervalNanos / 2) <= intervalNanos / 10;
-        return isMidInterval && !intervalSplit ? settings.targetChunkBytes() / MID_INTERVAL_SIZE_DIVISOR : settings.targetChunkBytes();
+        return isMidInterval && !intervalSplit
+                ? settings.targetChunkBytes() / MID_INTERVAL_SIZE_DIVISOR
+                : settings.targetChunkBytes();
     }
 
     private boolean isLiveLogFull() {
