@@ -24,6 +24,9 @@ indications. The S3 transport was replaced in the same period, so the first gain
 - **A new JVM is the remaining worst case.** A node now runs a failover and a handoff on an in-memory store before it
   joins. Prefetches on a restarted node took 326 to 437 ms before and 281 to 311 ms after; warm nodes need about 150 ms.
   The warm-up loads classes but compiles little, and does not cover gRPC.
+- In `zombie.json`, handoffs to a new node still took up to 1,567 ms, five at once. With a slow start (1, 2, 4 handoffs)
+  and 384 startup GETs, measured together, the worst took 1,002 ms and stalled for 715 ms. Not tried: an ahead-of-time
+  cache, and delaying the inherited log's checkpoint until the clients' backlog is acknowledged.
 - **Without a hint**, the first journal round now probes every 32nd slot instead of exponential offsets: 10 round trips
   and 951 requests in the worst stopped-owner case, against 11 and 896.
 - Not built: sealing while the log drains. An owner's seal states that all earlier slots are committed.
