@@ -1,5 +1,6 @@
 package io.epochstore.cli;
 
+import io.epochstore.cli.config.StoreOption;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.Format;
 import io.epochstore.objectstore.RetryPolicy;

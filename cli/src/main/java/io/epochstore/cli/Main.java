@@ -6,7 +6,11 @@ import io.epochstore.cli.bench.BenchCommand;
 import io.epochstore.cli.bench.DemoCommand;
 import io.epochstore.cli.client.ClusterCommands;
 import io.epochstore.cli.client.ContainerCommands;
+import io.epochstore.cli.client.GcCommands;
 import io.epochstore.cli.client.SegmentCommands;
+import io.epochstore.cli.store.ExportCommand;
+import io.epochstore.cli.store.FsckCommand;
+import io.epochstore.cli.store.InspectCommand;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -25,6 +29,8 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             ZooKeeperCommand.class,
             FsckCommand.class,
+            InspectCommand.class,
+            ExportCommand.class,
             DevCommand.class,
             DemoCommand.class,
             BenchCommand.class,
@@ -32,6 +38,7 @@ import picocli.CommandLine.ScopeType;
             SegmentCommands.class,
             ContainerCommands.class,
             ClusterCommands.class,
+            GcCommands.class,
             CommandLine.HelpCommand.class,
             EmulatorCommand.class,
         })

@@ -3,6 +3,7 @@ package io.epochstore.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import io.epochstore.cli.client.DrainCommand;
 import io.epochstore.cli.config.ContainerOptions;
 import io.epochstore.cli.config.ListenerOptions;
 import io.epochstore.cli.config.NodeSecurityOptions;
@@ -41,7 +42,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Runs a node until the process is terminated. */
-@Command(name = "node", description = "Run a node. SIGTERM hands off its containers before it exits.")
+@Command(
+        name = "node",
+        description = "Run a node. SIGTERM hands off its containers before it exits.",
+        subcommands = DrainCommand.class)
 final class NodeCommand implements Callable<Integer> {
     private static final Duration ADMISSION_WARNING_INTERVAL = Duration.ofSeconds(15);
 

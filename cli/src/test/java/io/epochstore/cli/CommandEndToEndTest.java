@@ -9,6 +9,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
+import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.objectstore.ByteRange;
@@ -105,11 +106,11 @@ class CommandEndToEndTest {
         assertThat(runCommand("segment", "tail", name).getText()).isEmpty();
         assertThat(runCommand("segment", "list", "--prefix", name, "--json").getJson())
                 .isEqualTo(runCommand("segment", "info", name, "--json").getJson());
-        runCommand("segment", "read", name, "--offset", "3").assertFailure(ErrorReporter.EXIT_CONFLICT, "3");
-        runWithInput(new byte[1], "segment", "append", name).assertFailure(ErrorReporter.EXIT_CONFLICT, "sealed");
+        runCommand("segment", "read", name, "--offset", "3").assertFailure(ExitCodes.CONFLICT, "3");
+        runWithInput(new byte[1], "segment", "append", name).assertFailure(ExitCodes.CONFLICT, "sealed");
 
         assertThat(runCommand("segment", "delete", name).getText()).contains("Deleted");
-        runCommand("segment", "info", name).assertFailure(ErrorReporter.EXIT_NOT_FOUND, name);
+        runCommand("segment", "info", name).assertFailure(ExitCodes.NOT_FOUND, name);
     }
 
     @Test
@@ -142,7 +143,7 @@ class CommandEndToEndTest {
         "segment retention NAME --max-size 99999999999TB, 2, range",
         "segment retention NAME --max-size 1 --keep-all, 2, --keep-all",
         "container move 0 absent, 3, absent",
-        "cluster drain absent, 3, absent",
+        "node drain absent, 3, absent",
         "container compact 4, 2, container 4",
         "container collect, 2, --all",
         "cluster status --server 127.0.0.1, 2, host:port",
@@ -178,9 +179,50 @@ class CommandEndToEndTest {
         assertThat(runCommand("cluster", "resume-retention").getText()).contains("Resumed");
 
         assertThat(runCommand("segment", "read", name).getText()).isEqualTo("0123456789");
+        assertThat(runCommand("gc", "status", "--json")
+                        .getJson()
+                        .get("containers")
+                        .size())
+                .isEqualTo(RunningCluster.CONTAINER_COUNT);
         assertThat(runCommand("cluster", "status").getText()).contains("2 nodes", "node-0", "node-1", "serving");
         assertThat(runCommand("cluster", "status", "--json").getJson().findValuesAsText("listRequestCount"))
                 .containsOnly("0");
+    }
+
+    @Test
+    void exportsWithoutOverwritingAFile(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("output");
+
+        assertThat(runOnStore("export", name, "--offset=2", "--length=3").getText())
+                .isEqualTo("234");
+        assertThat(runOnStore("export", name, "--output=" + file, "--json").getText())
+                .contains("\"exportedBytes\":10");
+        runOnStore("export", name, "--offset=1", "--output=" + file).assertFailure(ExitCodes.FAILURE, "file exists");
+        assertThat(file).hasContent("0123456789");
+        runOnStore("export", name, "--offset=11").assertFailure(ExitCodes.CONFLICT, "offset 11");
+        runOnStore("export", name, "--json").assertFailure(ExitCodes.INVALID_INPUT, "--output");
+        runOnStore("export", "absent").assertFailure(ExitCodes.NOT_FOUND, "absent");
+    }
+
+    @Test
+    void listsAndInspectsChunks() throws IOException {
+        assertThat(runCommand("container", "compact", "--all").exitCode()).isZero();
+        String key = runOnStore("segment", "chunks", name, "--json")
+                .getJson()
+                .get("key")
+                .textValue();
+
+        assertThat(runOnStore("inspect", key, "--json")
+                        .getJson()
+                        .at("/extents/0/length")
+                        .intValue())
+                .isEqualTo(10);
+        assertThat(runOnStore("inspect", "c0/epoch/E1").getText()).contains("type: EpochRecord", "ownerId: node-");
+        assertThat(runOnStore("inspect", "cluster").getText())
+                .contains("containerCount: 4")
+                .isEqualTo(runOnStore("inspect", "cluster-intent").getText());
+        runOnStore("inspect", "c0/E999/pack/O0").assertFailure(ExitCodes.NOT_FOUND, "c0/E999/pack/O0");
+        runOnStore("inspect", "prod/c0/epoch/E1").assertFailure(ExitCodes.INVALID_INPUT, "prefix");
     }
 
     @Test
@@ -188,7 +230,7 @@ class CommandEndToEndTest {
         try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
             String address = "127.0.0.1:" + socket.getLocalPort();
             runMain(new byte[0], "cluster", "status", "--server", address, "--timeout", "200ms")
-                    .assertFailure(ErrorReporter.EXIT_UNAVAILABLE, address);
+                    .assertFailure(ExitCodes.UNAVAILABLE, address);
         }
     }
 
@@ -196,9 +238,9 @@ class CommandEndToEndTest {
     void refusesUnformattedOrMissingBucket() {
         String storeUri = cluster.processes().getStoreUri();
 
-        runNode(storeUri.replace("?", "/unformatted?")).assertFailure(ErrorReporter.EXIT_FAILURE, "not formatted");
+        runNode(storeUri.replace("?", "/unformatted?")).assertFailure(ExitCodes.FAILURE, "not formatted");
         runMain(new byte[0], "format", "--containers=1", "--store", storeUri.replace("s3://", "s3://absent-"))
-                .assertFailure(ErrorReporter.EXIT_FAILURE, "does not exist");
+                .assertFailure(ExitCodes.FAILURE, "does not exist");
     }
 
     @Test
@@ -213,7 +255,7 @@ class CommandEndToEndTest {
         }
 
         runNode(buckets.getFirst() + "," + buckets.getLast())
-                .assertFailure(ErrorReporter.EXIT_FAILURE, "bucket 2 of 2 belongs to cluster");
+                .assertFailure(ExitCodes.FAILURE, "bucket 2 of 2 belongs to cluster");
     }
 
     @Test
@@ -240,7 +282,7 @@ class CommandEndToEndTest {
         try {
             runNode("s3://bucket?endpoint=http://127.0.0.1:"
                             + store.getAddress().getPort())
-                    .assertFailure(ErrorReporter.EXIT_FAILURE, "does not enforce create-if-absent");
+                    .assertFailure(ExitCodes.FAILURE, "does not enforce create-if-absent");
         } finally {
             store.stop(0);
         }
@@ -249,6 +291,13 @@ class CommandEndToEndTest {
     private static CommandResult runNode(String storeUri) {
         String zooKeeper = cluster.processes().getZooKeeper().getAddress();
         return runMain(new byte[0], "node", "--id=extra", "--port=0", "--zookeeper", zooKeeper, "--store", storeUri);
+    }
+
+    private static CommandResult runOnStore(String... arguments) {
+        String store = "--store=" + cluster.processes().getStoreUri();
+        return runMain(
+                new byte[0],
+                Stream.concat(Stream.of(arguments), Stream.of(store)).toArray(String[]::new));
     }
 
     private static CommandResult runCommand(String... arguments) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.cli.config.SettingsLoader;
+import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.server.security.Grant;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -89,7 +90,7 @@ class NodeConfigurationTest {
                 .contains(expectedMessage)
                 .doesNotContain("hunter2")
                 .hasLineCount(1);
-        assertThat(exitCode).isEqualTo(ErrorReporter.EXIT_INVALID_INPUT);
+        assertThat(exitCode).isEqualTo(ExitCodes.INVALID_INPUT);
     }
 
     @Test

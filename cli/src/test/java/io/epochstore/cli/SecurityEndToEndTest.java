@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.ClientCredentials;
 import io.epochstore.client.EpochstoreClient;
@@ -276,9 +277,9 @@ class SecurityEndToEndTest {
         assertThat(runSegmentCommand("info", credentials.getAuthorityFile(), tokenFile))
                 .isZero();
         assertThat(runSegmentCommand("seal", credentials.getAuthorityFile(), tokenFile))
-                .isEqualTo(ErrorReporter.EXIT_ACCESS_DENIED);
+                .isEqualTo(ExitCodes.ACCESS_DENIED);
         assertThat(runSegmentCommand("info", credentials.getNodeConfigFile(), tokenFile))
-                .isEqualTo(ErrorReporter.EXIT_INVALID_INPUT);
+                .isEqualTo(ExitCodes.INVALID_INPUT);
     }
 
     @Test

@@ -1,12 +1,12 @@
 package io.epochstore.cli.client;
 
+import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.ClusterStatus;
 import io.epochstore.client.EpochstoreClient;
 import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 /** The {@code cluster} subcommands. */
 @Command(name = "cluster", description = "Inspect and operate a running cluster.")
@@ -24,17 +24,6 @@ public final class ClusterCommands {
                     new TreeMap<>(status.nodeReports())
                             .values().stream().map(ResultPrinter::toFieldMap).toList());
             printer.printResult(fields, ClusterStatusFormatter.formatStatus(status));
-        }
-    }
-
-    @Command(name = "drain", description = "Move all containers off a node, and assign it none until it restarts.")
-    void drainNode(
-            @Parameters(paramLabel = "NODE", description = "The node id.") String nodeId,
-            @Mixin ConnectionOptions connection,
-            @Mixin ResultPrinter printer) {
-        try (EpochstoreClient client = connection.connectClient()) {
-            client.getAdmin().drainNode(nodeId).join();
-            printer.printResult(Map.of("nodeId", nodeId), "Drained " + nodeId);
         }
     }
 

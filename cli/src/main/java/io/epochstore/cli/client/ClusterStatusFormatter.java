@@ -102,12 +102,12 @@ final class ClusterStatusFormatter {
                 takeover.getListRequestCount());
     }
 
-    private static String formatMegabytes(long bytes) {
+    static String formatMegabytes(long bytes) {
         return String.format(Locale.ROOT, "%.1f", bytes / 1e6);
     }
 
     /** Aligns {@code rows} under the space-separated {@code header}. A row may omit its last cells. */
-    private static String formatTable(String header, Stream<List<Object>> rows) {
+    static String formatTable(String header, Stream<List<Object>> rows) {
         List<List<String>> cells = Stream.concat(
                         Stream.of(Splitter.on(' ').splitToList(header)),
                         rows.map(row -> row.stream().map(Object::toString).toList()))

@@ -1,5 +1,6 @@
 package io.epochstore.cli.client;
 
+import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.AdminClient;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.protocol.v1.Route;

@@ -2,6 +2,7 @@ package io.epochstore.cli.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.AdminClient;
 import io.epochstore.client.EpochstoreClient;
 import java.util.List;

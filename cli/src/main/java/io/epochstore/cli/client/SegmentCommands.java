@@ -4,6 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.cli.config.Quantities;
+import io.epochstore.cli.config.SegmentName;
+import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.cli.output.StandardOutput;
+import io.epochstore.cli.store.ChunksCommand;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
@@ -20,7 +24,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code segment} subcommands. */
-@Command(name = "segment", description = "Create, write, read and delete segments.")
+@Command(name = "segment", description = "Create, write, read and delete segments.", subcommands = ChunksCommand.class)
 public final class SegmentCommands {
     @Command(name = "create", description = "Create an empty segment. It keeps all its bytes unless a limit is given.")
     void createSegment(

@@ -52,17 +52,15 @@ final class ContainerInspector {
 
     private final ContainerStore store;
     private final Environment environment;
-    private final Findings findings;
     private final Takeover recovery;
     private final TableStore tables;
     private final ChunkReader chunks;
     private Version version;
 
     /** Recovers the first version. Blocks. */
-    ContainerInspector(ContainerStore store, Environment environment, BlockCache cache, Findings findings) {
+    ContainerInspector(ContainerStore store, Environment environment, BlockCache cache) {
         this.store = store;
         this.environment = environment;
-        this.findings = findings;
         recovery = new Takeover(store, environment);
         tables = new TableStore(store, environment.scheduler(), cache, TableSettings.DEFAULT);
         chunks = new ChunkReader(store, environment.scheduler());
@@ -112,8 +110,9 @@ final class ContainerInspector {
      * @param verifier returns the number of payload bytes that it verified, or throws {@link CorruptObjectException}
      * @param isReferenced decides whether an absent item is lost
      */
-    <T> boolean verifyAll(List<T> items, ToLongFunction<T> verifier, BiPredicate<Version, T> isReferenced) {
-        List<Failure<T>> failures = mapInParallel(items, item -> tryVerify(item, verifier)).stream()
+    <T> boolean verifyAll(
+            Findings findings, List<T> items, ToLongFunction<T> verifier, BiPredicate<Version, T> isReferenced) {
+        List<Failure<T>> failures = mapInParallel(items, item -> tryVerify(findings, item, verifier)).stream()
                 .flatMap(Optional::stream)
                 .toList();
         if (failures.stream().anyMatch(failure -> failure.exception().isMissing())) {
@@ -147,11 +146,11 @@ final class ContainerInspector {
                 throw new CorruptObjectException(key, "the footer lacks " + extent + ", which the tables reference");
             }
         }
-        return drawSample(payloadFraction) ? verifyPayloads(extents) : 0;
+        return drawSample(payloadFraction) ? verifyPayloads(chunks, extents) : 0;
     }
 
     /** Reads adjacent small extents together and a large one in parts, so that requests have a bounded size. */
-    private long verifyPayloads(List<ChunkExtent> extents) {
+    static long verifyPayloads(ChunkReader chunks, List<ChunkExtent> extents) {
         Deque<ChunkExtent> remaining = extents.stream()
                 .sorted(Comparator.comparingInt(ChunkExtent::position))
                 .collect(Collectors.toCollection(ArrayDeque::new));
@@ -174,7 +173,8 @@ final class ContainerInspector {
         return extents.stream().mapToLong(ChunkExtent::length).sum();
     }
 
-    private <T> Optional<Failure<T>> tryVerify(T item, ToLongFunction<T> verifier) {
+    private <T> Optional<Failure<T>> tryVerify(Findings findings, T item, ToLongFunction<T> verifier) {
+        findings.addToTotal(Findings.Total.CHECKED_OBJECTS, 1);
         try {
             findings.addToTotal(Findings.Total.VERIFIED_BYTES, verifier.applyAsLong(item));
             return Optional.empty();

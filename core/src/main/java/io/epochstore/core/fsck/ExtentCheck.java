@@ -4,6 +4,7 @@ import static io.epochstore.core.fsck.ContainerInspector.PAGE_SIZE;
 
 import com.google.common.math.LongMath;
 import io.epochstore.core.layout.PackKey;
+import io.epochstore.core.layout.SegmentChunkKey;
 import io.epochstore.core.metadata.ExtentRow;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.metadata.PackRow;
@@ -138,13 +139,11 @@ final class ExtentCheck {
 
     private void verifyPendingChunks() {
         inspector.verifyAll(
+                findings,
                 pendingChunks,
                 extent ->
                         inspector.verifyChunk(extent.chunk(), List.of(extent.getLocation()), options.payloadFraction()),
-                (version, extent) -> version.metadata()
-                        .findExtent(extent.segmentId(), extent.startOffset())
-                        .filter(latest -> latest.chunk().equals(extent.chunk()))
-                        .isPresent());
+                (version, extent) -> version.metadata().isReferenced((SegmentChunkKey) extent.chunk()));
         pendingChunks.clear();
     }
 }

@@ -12,8 +12,10 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Accumulates the problems and totals of all containers. Thread-safe. */
 final class Findings {
-    /** The sums that {@link FsckReport} describes. */
+    /** The sums that {@link FsckReport} and {@link Fsck.Progress} describe. */
     enum Total {
+        FINISHED_CONTAINERS,
+        CHECKED_OBJECTS,
         INCOMPLETE_CONTAINERS,
         MARKED_OBJECTS,
         MARKED_BYTES,
@@ -82,7 +84,7 @@ final class Findings {
         return getCounter(problemCounts, type).get();
     }
 
-    private long getTotal(Total total) {
+    long getTotal(Total total) {
         return getCounter(totals, total).get();
     }
 

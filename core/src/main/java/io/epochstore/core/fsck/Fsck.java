@@ -18,12 +18,16 @@ import java.util.stream.IntStream;
  */
 public final class Fsck {
     private static final int MAX_CONCURRENT_CONTAINERS = 16;
-    private static final long BLOCK_CACHE_BYTES = 64 << 20;
+    static final long BLOCK_CACHE_BYTES = 64 << 20;
 
     private final ObjectStore objects;
     private final ClusterRecord cluster;
     private final Environment environment;
     private final FsckOptions options;
+    private final Findings findings = new Findings();
+
+    /** The work that a check has done so far. */
+    public record Progress(long finishedContainers, long checkedObjects, long verifiedBytes, long listedObjects) {}
 
     /** Creates a check of {@code objects}, which must retry transient failures. */
     public Fsck(ObjectStore objects, ClusterRecord cluster, Environment environment, FsckOptions options) {
@@ -33,9 +37,8 @@ public final class Fsck {
         this.options = options;
     }
 
-    /** Checks every container. Blocks. Damage in one container does not stop the check of the others. */
+    /** Checks every container. Blocks; call it once. Damage in one container does not stop the check of the others. */
     public FsckReport run() {
-        var findings = new Findings();
         var cache = new BlockCache(BLOCK_CACHE_BYTES);
         List<Integer> containerIds =
                 IntStream.range(0, cluster.containerCount()).boxed().toList();
@@ -44,26 +47,36 @@ public final class Fsck {
                 "fsck-container",
                 MAX_CONCURRENT_CONTAINERS,
                 containerIds,
-                containerId ->
-                        checkContainer(new ContainerStore(objects, cluster.clusterId(), containerId), cache, findings));
+                containerId -> checkContainer(new ContainerStore(objects, cluster.clusterId(), containerId), cache));
         return findings.buildReport(segments.stream().flatMap(List::stream).toList());
     }
 
-    private List<FsckReport.Segment> checkContainer(ContainerStore store, BlockCache cache, Findings findings) {
+    /** Returns the progress of {@link #run}. Thread-safe. */
+    public Progress getProgress() {
+        return new Progress(
+                findings.getTotal(Findings.Total.FINISHED_CONTAINERS),
+                findings.getTotal(Findings.Total.CHECKED_OBJECTS),
+                findings.getTotal(Findings.Total.VERIFIED_BYTES),
+                findings.getTotal(Findings.Total.STORED_OBJECTS));
+    }
+
+    private List<FsckReport.Segment> checkContainer(ContainerStore store, BlockCache cache) {
         try {
-            var inspector = new ContainerInspector(store, environment, cache, findings);
+            var inspector = new ContainerInspector(store, environment, cache);
             var systemCheck = new SystemChunkCheck(inspector, options, findings);
             systemCheck.verifyLogPayloads();
             boolean tablesIntact = systemCheck.verifyTables();
             if (systemCheck.verifyEpochRecords() && tablesIntact) {
                 List<FsckReport.Segment> segments = new LogReplayCheck(inspector, findings).replayLiveLog();
                 new ExtentCheck(inspector, options, findings).verifySegments(segments);
-                new PackCheck(inspector, options).verifyPacks();
+                new PackCheck(inspector, options, findings).verifyPacks();
                 new ListingCheck(inspector, options, findings).compareWithMetadata();
                 return segments;
             }
         } catch (CorruptObjectException exception) {
             findings.addDamage(exception);
+        } finally {
+            findings.addToTotal(Findings.Total.FINISHED_CONTAINERS, 1);
         }
         findings.addToTotal(Findings.Total.INCOMPLETE_CONTAINERS, 1);
         return List.of();

@@ -19,10 +19,12 @@ final class PackCheck {
 
     private final ContainerInspector inspector;
     private final FsckOptions options;
+    private final Findings findings;
 
-    PackCheck(ContainerInspector inspector, FsckOptions options) {
+    PackCheck(ContainerInspector inspector, FsckOptions options, Findings findings) {
         this.inspector = inspector;
         this.options = options;
+        this.findings = findings;
     }
 
     void verifyPacks() {
@@ -34,6 +36,7 @@ final class PackCheck {
                     .map(row -> resolveExtents(version.metadata(), row))
                     .toList());
             inspector.verifyAll(
+                    findings,
                     packs,
                     this::verifyPack,
                     (version, pack) -> version.metadata().getPack(pack.key()).isPresent());

@@ -34,6 +34,7 @@ final class SystemChunkCheck {
                 .filter(_ -> inspector.drawSample(options.payloadFraction()))
                 .toList();
         inspector.verifyAll(
+                findings,
                 sample,
                 this::verifyLogChunk,
                 (version, header) -> version.journal().isLiveLog(header.key()));
@@ -42,6 +43,7 @@ final class SystemChunkCheck {
     /** Returns whether all table chunks are intact. */
     boolean verifyTables() {
         return inspector.verifyAll(
+                findings,
                 inspector.getVersion().journal().tables().stream()
                         .filter(table -> table.key().epoch() >= options.firstEpoch()
                                 || inspector.drawSample(options.historyRowFraction()))
@@ -59,7 +61,7 @@ final class SystemChunkCheck {
                     .limit(ContainerInspector.PAGE_SIZE)
                     .boxed()
                     .toList();
-            intact &= inspector.verifyAll(epochs, this::verifyEpochRecord, (_, _) -> true);
+            intact &= inspector.verifyAll(findings, epochs, this::verifyEpochRecord, (_, _) -> true);
         }
         return intact;
     }

@@ -1,4 +1,4 @@
-/** The consistency check of a cluster's store. It needs no node, writes nothing and fences nobody. */
+/** Checks, decodes and exports a cluster's store. These tools need no node, write nothing and fence nobody. */
 @NullMarked
 package io.epochstore.core.fsck;
 

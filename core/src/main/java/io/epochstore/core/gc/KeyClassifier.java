@@ -69,10 +69,7 @@ public final class KeyClassifier {
                 classifyReference(
                         journal.tables().stream().anyMatch(live -> live.key().equals(table)));
             case PackKey pack -> classifyReference(rows.getPack(pack).isPresent());
-            case SegmentChunkKey chunk ->
-                classifyReference(rows.findExtent(chunk.segmentId(), chunk.startOffset())
-                        .filter(extent -> extent.chunk().equals(chunk))
-                        .isPresent());
+            case SegmentChunkKey chunk -> classifyReference(rows.isReferenced(chunk));
         };
     }
 

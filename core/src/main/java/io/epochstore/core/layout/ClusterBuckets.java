@@ -39,6 +39,10 @@ final class ClusterBuckets {
         return cluster;
     }
 
+    Optional<ClusterRecord> readIntent() {
+        return readCopy(0, ClusterRecord.INTENT_KEY).map(Copy::cluster);
+    }
+
     ClusterRecord load() {
         ClusterRecord cluster = requireCopy(0, ClusterRecord.KEY).cluster();
         checkBucketCount(cluster);

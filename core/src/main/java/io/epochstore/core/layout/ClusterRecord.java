@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.objectstore.ObjectStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 
@@ -52,6 +53,11 @@ public record ClusterRecord(UUID clusterId, int containerCount, List<String> buc
      */
     public static ClusterRecord load(List<? extends ObjectStore> buckets) {
         return new ClusterBuckets(buckets).load();
+    }
+
+    /** Reads the record at {@link #INTENT_KEY}, or returns empty if it is absent. */
+    public static Optional<ClusterRecord> readIntent(ObjectStore firstBucket) {
+        return new ClusterBuckets(List.of(firstBucket)).readIntent();
     }
 
     /**

@@ -15,7 +15,8 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
     /** The number of leading bytes that {@link #readLength} needs. */
     public static final int PREFIX_BYTES = 8;
 
-    private static final int MAGIC = 0x45505354; // "EPST"
+    /** The first four bytes of an envelope: "EPST". */
+    public static final int MAGIC = 0x45505354;
 
     /** Returns {@code body} framed as the object {@code key}. */
     public static byte[] encode(UUID clusterId, ChunkKey key, byte[] body) {

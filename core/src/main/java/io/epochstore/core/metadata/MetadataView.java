@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.math.LongMath;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.layout.PackKey;
+import io.epochstore.core.layout.SegmentChunkKey;
 import io.epochstore.core.table.KeyBound;
 import io.epochstore.core.table.Row;
 import io.epochstore.core.table.TableView;
@@ -138,6 +139,19 @@ public sealed class MetadataView permits MetadataBatch {
                 .findFirst()
                 .map(codec::decodeExtent)
                 .filter(extent -> extent.startOffset() <= offset);
+    }
+
+    /**
+     * Returns whether an extent references {@code key}. The lookup starts above the extents that marking has removed,
+     * because crossing their tombstones for each of their chunks takes quadratic time.
+     */
+    public boolean isReferenced(SegmentChunkKey key) {
+        long segmentId = key.segmentId();
+        long offset = Math.max(key.startOffset(), getProgress(segmentId).markedOffset());
+        return getSegment(segmentId).isPresent()
+                && findExtent(segmentId, offset)
+                        .filter(extent -> extent.chunk().equals(key))
+                        .isPresent();
     }
 
     /**

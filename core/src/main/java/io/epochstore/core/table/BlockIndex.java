@@ -35,7 +35,16 @@ final class BlockIndex {
     }
 
     static BlockIndex decode(TableChunkDescriptor chunk, BinaryReader reader) {
-        int dataSizeBytes = chunk.sizeBytes() - chunk.indexSizeBytes();
+        BlockIndex index = decode(chunk.key(), chunk.sizeBytes() - chunk.indexSizeBytes(), reader);
+        reader.check(
+                Arrays.equals(
+                        UserTextRange.widenUpperBound(index.entries.getLast().lastKey()), chunk.lastKey()),
+                "the last key of the index does not match descriptor %s",
+                chunk);
+        return index;
+    }
+
+    static BlockIndex decode(TableKey key, int dataSizeBytes, BinaryReader reader) {
         List<Entry> entries = new ArrayList<>();
         int offset = 0;
         while (reader.hasRemaining()) {
@@ -45,15 +54,12 @@ final class BlockIndex {
             offset = entry.getEndOffset();
         }
         reader.check(
-                offset == dataSizeBytes
-                        && !entries.isEmpty()
-                        && Arrays.equals(
-                                UserTextRange.widenUpperBound(entries.getLast().lastKey()), chunk.lastKey()),
-                "index of %s blocks and %s bytes does not match descriptor %s",
+                offset == dataSizeBytes && !entries.isEmpty(),
+                "index of %s blocks and %s bytes does not match the data size %s",
                 entries.size(),
                 offset,
-                chunk);
-        return new BlockIndex(chunk.key(), entries);
+                dataSizeBytes);
+        return new BlockIndex(key, entries);
     }
 
     byte[] encode() {

@@ -27,7 +27,7 @@ public final class Row {
         return requireNonNull(value, "a tombstone has no value");
     }
 
-    boolean isTombstone() {
+    public boolean isTombstone() {
         return value == null;
     }
 }

@@ -142,6 +142,7 @@ class ReclamationRegressionTest {
             }
             first.close();
             assertThat(cluster.findKeys("/segment/").size()).isBetween(chunkCount / 2, chunkCount - 1);
+            assertThat(cluster.runFsck().problems()).isEmpty();
 
             cluster.openContainer("b");
             cluster.sleepMillis(120_000);

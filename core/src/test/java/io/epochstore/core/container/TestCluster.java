@@ -14,6 +14,8 @@ import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.fsck.Fsck;
 import io.epochstore.core.fsck.FsckOptions;
 import io.epochstore.core.fsck.FsckReport;
+import io.epochstore.core.fsck.ObjectDecoder;
+import io.epochstore.core.fsck.StoredSegment;
 import io.epochstore.core.journal.JournalEdit;
 import io.epochstore.core.journal.JournalWriter;
 import io.epochstore.core.layout.Checksums;
@@ -136,6 +138,18 @@ final class TestCluster {
     /** Checks the whole store, without latency or faults. */
     FsckReport runFsck() {
         return new Fsck(store.getBackingStore(), CLUSTER, environment, FsckOptions.FULL).run();
+    }
+
+    /** Opens {@code name} from the store alone, as the client {@code export}. */
+    StoredSegment openStoredSegment(String name) {
+        return new StoredSegment(
+                new ContainerStore(store.connect("export", environment, allocator), CLUSTER.clusterId(), CONTAINER_ID),
+                environment,
+                name);
+    }
+
+    ObjectDecoder createDecoder() {
+        return new ObjectDecoder(store.getBackingStore(), CLUSTER, environment.scheduler());
     }
 
     Container createContainer(String nodeId, int containerId) {

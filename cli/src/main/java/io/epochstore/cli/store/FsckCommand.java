@@ -1,22 +1,17 @@
-package io.epochstore.cli;
+package io.epochstore.cli.store;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochstore.cli.config.StoreOption;
+import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.core.fsck.Fsck;
 import io.epochstore.core.fsck.FsckOptions;
 import io.epochstore.core.fsck.FsckReport;
 import io.epochstore.core.fsck.Problem;
 import io.epochstore.core.layout.ClusterRecord;
-import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
-import io.epochstore.objectstore.s3.S3Stores;
-import io.epochstore.runtime.Environment;
-import io.epochstore.runtime.SystemEnvironment;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
-import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,7 +26,7 @@ import picocli.CommandLine.Spec;
             "Needs no node and writes nothing. Exits with 7 if it finds a problem."
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-final class FsckCommand implements Callable<Integer> {
+public final class FsckCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
@@ -79,17 +74,25 @@ final class FsckCommand implements Callable<Integer> {
                         "%s %s: %s%n", problem.type(), problem.subject().replaceAll("\\p{Cc}", "?"), problem.detail());
             }
         }
-        return report.hasProblems() ? ErrorReporter.EXIT_DATA_CORRUPTED : 0;
+        return report.hasProblems() ? ExitCodes.DATA_CORRUPTED : 0;
     }
 
     private FsckReport checkStore(FsckOptions options) {
-        Environment environment = SystemEnvironment.create();
-        UnaryOperator<ObjectStore> addRetries =
-                objects -> new RetryingObjectStore(objects, environment, RetryPolicy.BOUNDED);
-        try (S3Stores stores = S3Stores.open(store.parseUris(), environment, ByteBufAllocator.DEFAULT, "fsck")) {
-            ClusterRecord cluster = ClusterRecord.load(
-                    stores.getBuckets().stream().map(addRetries).toList());
-            return new Fsck(addRetries.apply(stores.getStore()), cluster, environment, options).run();
+        try (ClusterStore source = ClusterStore.open(store, "fsck")) {
+            var fsck = new Fsck(source.objects(), source.cluster(), source.environment(), options);
+            try (var _ = new ProgressReporter(spec, () -> formatProgress(fsck.getProgress(), source.cluster()))) {
+                return fsck.run();
+            }
         }
+    }
+
+    private static String formatProgress(Fsck.Progress progress, ClusterRecord cluster) {
+        return "%s of %s containers finished, %s objects checked, %s MB verified, %s objects listed"
+                .formatted(
+                        progress.finishedContainers(),
+                        cluster.containerCount(),
+                        progress.checkedObjects(),
+                        progress.verifiedBytes() / 1_000_000,
+                        progress.listedObjects());
     }
 }

@@ -1,4 +1,4 @@
-package io.epochstore.cli;
+package io.epochstore.cli.config;
 
 import io.epochstore.objectstore.s3.StoreUri;
 import java.util.List;
@@ -6,7 +6,7 @@ import picocli.CommandLine.Option;
 
 /** The {@code --store} option of the commands that access the object store directly. */
 @SuppressWarnings("NullAway.Init") // picocli sets the field.
-final class StoreOption {
+public final class StoreOption {
     @Option(
             names = "--store",
             required = true,
@@ -14,7 +14,7 @@ final class StoreOption {
             description = "Comma-separated s3://bucket[/prefix][?endpoint=URL&region=NAME].")
     private String uris;
 
-    List<StoreUri> parseUris() {
+    public List<StoreUri> parseUris() {
         return StoreUri.parseList(uris);
     }
 }

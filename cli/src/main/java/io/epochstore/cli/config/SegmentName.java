@@ -1,4 +1,4 @@
-package io.epochstore.cli.client;
+package io.epochstore.cli.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -7,13 +7,13 @@ import io.epochstore.client.SegmentInfo;
 import picocli.CommandLine.Parameters;
 
 /** The parameter that names a segment. */
-final class SegmentName {
+public final class SegmentName {
     private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
     @Parameters(index = "0", paramLabel = "NAME", description = "The segment's name.")
     private String name;
 
-    String getName() {
+    public String getName() {
         // The JVM replaces each argument byte that the locale cannot decode, which would merge different names.
         checkArgument(
                 name.indexOf(REPLACEMENT_CHARACTER) < 0,
@@ -22,7 +22,7 @@ final class SegmentName {
         return name;
     }
 
-    SegmentInfo getInfo(EpochstoreClient client) {
+    public SegmentInfo getInfo(EpochstoreClient client) {
         return client.getSegmentInfo(getName()).join();
     }
 }

@@ -1,4 +1,4 @@
-package io.epochstore.cli.client;
+package io.epochstore.cli.output;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -12,22 +12,26 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Prints a command's result as text or, with its option, as JSON. */
-final class ResultPrinter {
+public final class ResultPrinter {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
     @Option(names = "--json", description = "Print one JSON object per line.")
     private boolean json;
 
+    public boolean isJson() {
+        return json;
+    }
+
     /** Prints {@code text}, or {@code value} as JSON. */
-    void printResult(Object value, String text) {
+    public void printResult(Object value, String text) {
         PrintWriter output = command.commandLine().getOut();
         output.println(json ? Json.MAPPER.valueToTree(value).toString() : text);
         StandardOutput.checkWritten(output);
     }
 
     /** Returns all fields of {@code message}. Unlike protobuf's own JSON mapping, it keeps 64-bit integers as numbers. */
-    static Map<String, Object> toFieldMap(Message message) {
+    public static Map<String, Object> toFieldMap(Message message) {
         Map<String, Object> fields = new LinkedHashMap<>();
         for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
             fields.put(field.getJsonName(), toJsonValue(message.getField(field)));

@@ -1,0 +1,55 @@
+package io.epochstore.cli.store;
+
+import io.epochstore.cli.config.StoreOption;
+import io.epochstore.core.fsck.StoredSegment;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.protocol.Routing;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * The open buckets of a formatted cluster.
+ *
+ * @param objects the striped store, with bounded retries
+ */
+record ClusterStore(S3Stores stores, ObjectStore objects, ClusterRecord cluster, Environment environment)
+        implements AutoCloseable {
+    /** Connects to the store and reads its cluster record. */
+    static ClusterStore open(StoreOption option, String clientName) {
+        Environment environment = SystemEnvironment.create();
+        UnaryOperator<ObjectStore> addRetries =
+                objects -> new RetryingObjectStore(objects, environment, RetryPolicy.BOUNDED);
+        S3Stores stores = S3Stores.open(option.parseUris(), environment, ByteBufAllocator.DEFAULT, clientName);
+        try {
+            ClusterRecord cluster = ClusterRecord.load(
+                    stores.getBuckets().stream().map(addRetries).toList());
+            return new ClusterStore(stores, addRetries.apply(stores.getStore()), cluster, environment);
+        } catch (RuntimeException failure) {
+            stores.close();
+            throw failure;
+        }
+    }
+
+    Optional<ClusterRecord> readIntent() {
+        return ClusterRecord.readIntent(
+                new RetryingObjectStore(stores.getBuckets().getFirst(), environment, RetryPolicy.BOUNDED));
+    }
+
+    StoredSegment openSegment(String name) {
+        int containerId = Routing.getContainerOfName(name, cluster.containerCount());
+        return new StoredSegment(new ContainerStore(objects, cluster.clusterId(), containerId), environment, name);
+    }
+
+    @Override
+    public void close() {
+        stores.close();
+    }
+}

@@ -1,0 +1,50 @@
+package io.epochstore.core.fsck;
+
+import io.epochstore.core.chunk.ChunkExtent;
+import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.log.SegmentOperations;
+
+/** A contiguous range of a segment in one object. */
+public sealed interface StoredRange {
+    ChunkKey getKey();
+
+    long getStartOffset();
+
+    long getEndOffset();
+
+    /** A range in a pack or segment chunk. */
+    record Checkpointed(ChunkExtent extent) implements StoredRange {
+        @Override
+        public ChunkKey getKey() {
+            return extent.chunk();
+        }
+
+        @Override
+        public long getStartOffset() {
+            return extent.startOffset();
+        }
+
+        @Override
+        public long getEndOffset() {
+            return extent.getEndOffset();
+        }
+    }
+
+    /** A range in the live log. */
+    record Logged(SegmentOperations operations) implements StoredRange {
+        @Override
+        public ChunkKey getKey() {
+            return operations.header().key();
+        }
+
+        @Override
+        public long getStartOffset() {
+            return operations.startOffset();
+        }
+
+        @Override
+        public long getEndOffset() {
+            return operations.getEndOffset();
+        }
+    }
+}
