@@ -30,3 +30,10 @@ indications. The S3 transport was replaced in the same period, so the first gain
 - **Without a hint**, the first journal round now probes every 32nd slot instead of exponential offsets: 10 round trips
   and 951 requests in the worst stopped-owner case, against 11 and 896.
 - Not built: sealing while the log drains. An owner's seal states that all earlier slots are committed.
+
+## A change of measure
+
+`crashStallMaxMs` was the whole latency of an append in progress. `kill-with-delayed-writes` holds PUTs for a second before
+the signal, so `zombie.json` reported 2,468 ms, although the figure is defined from SIGKILL. It now counts from the signal,
+which gives about 1,428 ms for that run (computed from its slowest appends, not rerun) and about 140 ms less for a plain
+kill. The system did not become faster, and `ackMaxMs` keeps the whole latency.

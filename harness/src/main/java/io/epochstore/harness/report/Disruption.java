@@ -36,6 +36,12 @@ record Disruption(int containerId, Category category, Interval interval, Optiona
         return disruptions;
     }
 
+    /** Returns an append's stall: its latency, which in a crash counts from SIGKILL at the earliest. */
+    long computeStallMicros(long sentMicros, long acknowledgedMicros) {
+        return acknowledgedMicros
+                - (category == Category.CRASH ? Math.max(sentMicros, interval.startMicros()) : sentMicros);
+    }
+
     /** Returns the takeovers that end none of {@code disruptions}. */
     static List<Takeover> findUnexplained(List<Takeover> takeovers, List<Disruption> disruptions) {
         List<Takeover> explained = disruptions.stream()

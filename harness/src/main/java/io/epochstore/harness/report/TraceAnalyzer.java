@@ -98,7 +98,8 @@ public final class TraceAnalyzer {
         addIfSteady(Metric.STEADY_ACK, containerId, startMicros, endMicros);
         for (int index : disruptionIndexesByContainer.get(containerId)) {
             if (disruptions.get(index).interval().extendBy(STALL_MARGIN_SECONDS).overlaps(startMicros, endMicros)) {
-                stallMicros[index] = Math.max(stallMicros[index], endMicros - startMicros);
+                stallMicros[index] =
+                        Math.max(stallMicros[index], disruptions.get(index).computeStallMicros(startMicros, endMicros));
             }
         }
     }

@@ -54,7 +54,7 @@ class ReportMergerTest {
                         createShard(0, 0, Map.of(19.9, 2.5, 28.0, 3.0, 33.0, 0.2)),
                         createShard(1, 0, Map.of(21.0, 0.1, 59.5, 0.9))));
 
-        assertFigure(report, "crashStallMaxMs", 2500);
+        assertFigure(report, "crashStallMaxMs", 2400);
         assertFigure(report, "steadyAckP99Ms", 900);
         assertFigure(report, "ackMaxMs", 3000);
         assertFigure(report, "takeoverP99Ms", 500);
