@@ -1,5 +1,6 @@
 package io.epochstore.cli;
 
+import io.epochstore.client.EpochstoreClient;
 import io.epochstore.harness.cluster.ClusterSpec;
 import io.epochstore.harness.cluster.LocalCluster;
 import io.epochstore.harness.cluster.LocalNode;
@@ -57,6 +58,7 @@ final class DevCommand implements Callable<Integer> {
         try (LocalCluster cluster = LocalCluster.start(spec)) {
             PrintWriter output = command.commandLine().getOut();
             output.println("nodes  " + String.join(",", cluster.getNodeAddresses()));
+            output.println("status " + fetchStatusUrl(cluster.getNodeAddresses().getFirst()));
             output.println("store  " + cluster.getStoreUri());
             output.println("logs   " + cluster.getLogDirectory());
             output.println("Press Ctrl-C to stop.");
@@ -64,6 +66,12 @@ final class DevCommand implements Callable<Integer> {
             output.flush();
             reportExitsUntilNoNodeRuns(cluster);
             return 1;
+        }
+    }
+
+    private static String fetchStatusUrl(String nodeAddress) {
+        try (EpochstoreClient client = EpochstoreClient.connect(nodeAddress)) {
+            return client.getAdmin().getNodeStatus(nodeAddress).join().getStatusUrl();
         }
     }
 

@@ -88,6 +88,12 @@ final class NodeCommand implements Callable<Integer> {
     private int port = 7400;
 
     @Option(
+            names = "--http-port",
+            paramLabel = "PORT",
+            description = "Port for metrics, probes and the status page; 0 selects a free one.")
+    private int httpPort;
+
+    @Option(
             names = "--advertise",
             paramLabel = "HOST:PORT",
             description = "Address for clients; by default the bound one.")
@@ -177,6 +183,7 @@ final class NodeCommand implements Callable<Integer> {
                 nodeId,
                 zookeeper,
                 bindAddress,
+                listener.resolveAddress(httpPort),
                 parseAddress(clientAddress),
                 parseAddress(peerAddress),
                 eventLoopCount,

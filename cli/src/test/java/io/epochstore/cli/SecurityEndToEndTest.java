@@ -68,6 +68,7 @@ class SecurityEndToEndTest {
     private static final ByteString PAYLOAD = ByteString.copyFromUtf8("123456789");
     private static final int PAYLOAD_CRC32C = 0xE3069283;
     private static final String READER_TOKEN = UUID.randomUUID().toString();
+    private static final String SCRAPE_TOKEN = UUID.randomUUID().toString();
     private static final String ZOOKEEPER_PASSWORD = UUID.randomUUID().toString();
 
     @TempDir
@@ -90,14 +91,17 @@ class SecurityEndToEndTest {
                 Files.writeString(directory.resolve("zookeeper.secret"), "nodes:" + ZOOKEEPER_PASSWORD + "\n");
         Files.writeString(credentials.getNodeConfigFile(), """
                 zookeeper-credentials-file: %s
-                token-digest: reader %s
+                token-digest: [reader %s, prometheus %s]
                 grant:
+                - prometheus read
                 - admin admin
                 - writer write trucks/
                 - writer admin trucks/scratch/
                 - reader read trucks/
                 """.formatted(
-                        zookeeperFile, Hashing.sha256().hashString(READER_TOKEN, UTF_8)));
+                        zookeeperFile,
+                        Hashing.sha256().hashString(READER_TOKEN, UTF_8),
+                        Hashing.sha256().hashString(SCRAPE_TOKEN, UTF_8)));
         LocalCluster processes = LocalCluster.start(
                 ClusterSpec.of(directory, new StoreSpec.Emulated("none", false), 2, RunningCluster.CONTAINER_COUNT)
                         .withCredentials(Optional.of(credentials)));
@@ -289,6 +293,43 @@ class SecurityEndToEndTest {
         assertThatThrownBy(() -> TlsIdentity.load(identity, credentials.getAuthorityFile()))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining(identity.toString());
+    }
+
+    @Test
+    void httpListenerRequiresClusterReaderExceptForProbes() throws Exception {
+        for (String path : List.of("/", "/metrics")) {
+            assertThat(sendHttpRequest(path, null, null).statusCode()).isEqualTo(401);
+            assertThat(sendHttpRequest(path, null, "invalid").statusCode()).isEqualTo(401);
+            assertThat(sendHttpRequest(path, null, READER_TOKEN).statusCode()).isEqualTo(403);
+            assertThat(sendHttpRequest(path, "writer", null).statusCode()).isEqualTo(403);
+            assertThat(sendHttpRequest(path, "admin", null).statusCode()).isEqualTo(200);
+            assertThat(sendHttpRequest(path, null, SCRAPE_TOKEN).body())
+                    .contains("serving")
+                    .doesNotContain("no response", SCRAPE_TOKEN, ZOOKEEPER_PASSWORD, credentials.getEmulatorToken());
+        }
+        assertThat(sendHttpRequest("/livez", null, null).statusCode()).isEqualTo(200);
+        assertThat(sendHttpRequest("/readyz", null, null).statusCode()).isEqualTo(200);
+    }
+
+    /** Presents the certificate of {@code principal} and sends {@code token}, each unless it is null. */
+    private static HttpResponse<String> sendHttpRequest(String path, String principal, String token) throws Exception {
+        TlsIdentity identity = TlsIdentity.load(
+                credentials.issueIdentity(principal == null ? "unused" : principal), credentials.getAuthorityFile());
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(
+                principal == null ? null : identity.getKeys().getKeyManagers(),
+                identity.getAuthorities().getTrustManagers(),
+                null);
+        String statusUrl =
+                admin.getAdmin().getNodeStatus(getNodeAddress()).join().getStatusUrl();
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(URI.create(statusUrl).resolve(path));
+        if (token != null) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
+            return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        }
     }
 
     private static int runSegmentCommand(String name, Path authorityFile, Path tokenFile) {

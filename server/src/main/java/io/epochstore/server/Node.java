@@ -19,6 +19,10 @@ import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RoutingTable;
 import io.epochstore.server.host.StoreMonitor;
 import io.epochstore.server.host.WarmUp;
+import io.epochstore.server.metrics.NodeMetrics;
+import io.epochstore.server.monitoring.HttpListener;
+import io.epochstore.server.monitoring.MonitoredNode;
+import io.epochstore.server.monitoring.MonitoringEndpoints;
 import io.epochstore.server.rpc.AdminService;
 import io.epochstore.server.rpc.EventLoops;
 import io.epochstore.server.rpc.PeerClient;
@@ -28,6 +32,8 @@ import io.epochstore.server.rpc.RoutingService;
 import io.epochstore.server.rpc.RpcServer;
 import io.epochstore.server.rpc.SegmentService;
 import io.grpc.BindableService;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +48,8 @@ public final class Node implements AutoCloseable {
 
     private final EventLoops eventLoops;
     private final RpcServer server;
+    private final HttpListener httpListener;
+    private final MonitoringEndpoints monitoring;
     private final HostContext context;
     private final ContainerHost host;
     private final ClusterAgent agent;
@@ -53,6 +61,8 @@ public final class Node implements AutoCloseable {
 
     private Node(NodeConfig config, ClusterRecord cluster, List<ObjectStore> buckets, ByteBufAllocator allocator) {
         String clusterId = cluster.clusterId().toString();
+        this.httpListener = new HttpListener(
+                config.httpAddress(), config.security(), config.limits().maxConnections());
         this.eventLoops = new EventLoops(config.eventLoopCount());
         this.server = new RpcServer(
                 config.bindAddress(), config.security(), config.limits(), clusterId, eventLoops, allocator);
@@ -61,22 +71,26 @@ public final class Node implements AutoCloseable {
         this.warmUp = WarmUp.startWarmUp(environment, buckets, allocator);
         Member self = config.createMember(server.resolvePort(), environment.random());
 
-        var storeMonitor = new StoreMonitor(buckets, scheduler);
+        var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        var storeMonitor = new StoreMonitor(buckets, scheduler, registry);
         var containers = new ContainerRuntime(
                 environment, storeMonitor.getStore(), allocator, cluster, config.nodeId(), config.containerConfig());
         var coordinator = new Coordinator(
                 config.zookeeper(), config.zookeeperSecurity(), clusterId, cluster.containerCount(), self);
         var peerClient = new PeerClient(eventLoops, config.bindAddress().getAddress(), clusterId, config.security());
         var routingTable = new RoutingTable();
-        this.context = new HostContext(self, containers, coordinator, peerClient, routingTable, scheduler);
+        this.context = new HostContext(
+                self, containers, coordinator, peerClient, routingTable, new NodeMetrics(registry), scheduler);
         this.host = new ContainerHost(context);
 
         var router = new RequestRouter(host, routingTable);
-        var peerService = new PeerService(host, coordinator, scheduler);
+        var adminService = new AdminService(
+                clusterId, httpListener.getUrl(self.getClientAddress()), context, host, storeMonitor, router);
+        var peerService = new PeerService(host, adminService, coordinator, scheduler);
         var routingService = new RoutingService(clusterId, coordinator, routingTable);
         this.services = List.of(
                 new SegmentService(router, containers.getAppendBudget(), allocator, eventLoops, scheduler),
-                new AdminService(clusterId, context, host, router),
+                adminService,
                 routingService,
                 peerService);
         this.agent = new ClusterAgent(
@@ -84,6 +98,18 @@ public final class Node implements AutoCloseable {
                 coordinator,
                 peerClient,
                 new HeartbeatPublisher(self, storeMonitor, host, peerService, routingService));
+        this.monitoring = new MonitoringEndpoints(
+                new MonitoredNode(
+                        clusterId,
+                        context,
+                        host,
+                        storeMonitor,
+                        eventLoops,
+                        () -> isAccepting(coordinator.getView()),
+                        member -> member.equals(self)
+                                ? CompletableFuture.completedFuture(adminService.createNodeReport())
+                                : peerClient.requestReport(member)),
+                registry);
         routingTable.addListener(routingService::publishUpdate);
         host.addStateListener(agent::requestHeartbeat);
         coordinator.addListener(view -> server.setServing(isAccepting(view)));
@@ -99,6 +125,8 @@ public final class Node implements AutoCloseable {
         var node = new Node(config, cluster, buckets, allocator);
         try {
             node.server.startServices(node.services);
+            node.monitoring.startServing(node.httpListener);
+            LOG.info("The status page is at {}", node.getStatusUrl());
             node.context.scheduler().await(node.warmUp);
             node.agent.start();
             node.context.coordinator().start();
@@ -112,6 +140,11 @@ public final class Node implements AutoCloseable {
     /** Returns the {@code host:port} that clients connect to. */
     public String getAddress() {
         return context.self().getClientAddress();
+    }
+
+    /** Returns the root URL of the HTTP listener. */
+    public String getStatusUrl() {
+        return httpListener.getUrl(getAddress());
     }
 
     /** Blocks until the controller has admitted this node, and returns false if {@code timeout} elapses first. */
@@ -144,6 +177,7 @@ public final class Node implements AutoCloseable {
         agent.close();
         host.close();
         server.close();
+        httpListener.close();
         context.coordinator().close();
         eventLoops.close();
     }

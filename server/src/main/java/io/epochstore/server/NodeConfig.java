@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param zookeeper a ZooKeeper connect string
  * @param bindAddress its port may be 0
+ * @param httpAddress for metrics, probes and the status page; its port may be 0
  * @param clientAddress what clients connect to; null for the bound address
  * @param peerAddress what other nodes connect to; null for the client address
  */
@@ -26,6 +27,7 @@ public record NodeConfig(
         String nodeId,
         String zookeeper,
         InetSocketAddress bindAddress,
+        InetSocketAddress httpAddress,
         @Nullable HostAndPort clientAddress,
         @Nullable HostAndPort peerAddress,
         int eventLoopCount,

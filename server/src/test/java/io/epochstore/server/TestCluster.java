@@ -127,10 +127,12 @@ final class TestCluster implements AutoCloseable {
     }
 
     void startNode(String nodeId) {
+        var ephemeralAddress = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
         var config = new NodeConfig(
                 nodeId,
                 zooKeeper.getConnectString(),
-                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+                ephemeralAddress,
+                ephemeralAddress,
                 null,
                 null,
                 eventLoopCount,

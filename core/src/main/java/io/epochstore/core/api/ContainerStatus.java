@@ -35,16 +35,28 @@ public record ContainerStatus(
     public record Backlog(
             int liveLogChunks,
             long liveLogBytes,
+            long liveLogAgeMillis,
             int tableChunks,
             int pendingIntents,
             long packCount,
             long packedBytes,
+            long oldestPackAgeMillis,
             GcStatus gc) {
-        public static final Backlog NONE = new Backlog(0, 0, 0, 0, 0, 0, new GcStatus(0, 0, 0, 0, false, false));
+        public static final Backlog NONE = new Backlog(0, 0, 0, 0, 0, 0, 0, 0, new GcStatus(0, 0, 0, 0, false, false));
     }
 
-    /** The cost of the latest takeover, from {@link Container#open} to serving. The counts include a prefetch. */
-    public record TakeoverCost(Duration duration, long requestCount, long listRequestCount) {
-        public static final TakeoverCost NONE = new TakeoverCost(Duration.ZERO, 0, 0);
+    /**
+     * The cost of the latest takeover, from {@link Container#open} to serving. The counts include a prefetch.
+     *
+     * @param sealDuration the part of {@code duration} that scanned and sealed the previous epoch
+     * @param claimDuration the part of {@code duration} that created the epoch record
+     */
+    public record TakeoverCost(
+            Duration duration,
+            Duration sealDuration,
+            Duration claimDuration,
+            long requestCount,
+            long listRequestCount) {
+        public static final TakeoverCost NONE = new TakeoverCost(Duration.ZERO, Duration.ZERO, Duration.ZERO, 0, 0);
     }
 }

@@ -33,7 +33,7 @@ public final class Compactor {
     private final CompactionSettings settings;
     private final BatchRewriter rewriter;
     private final MaintenanceLoop loop;
-    private volatile CompactionBacklog backlog = new CompactionBacklog(0, 0);
+    private volatile CompactionBacklog backlog = new CompactionBacklog(0, 0, 0);
 
     /** Creates a compactor whose buffers are charged to {@code memoryBudget}, which all compactors of a node share. */
     public Compactor(

@@ -12,14 +12,16 @@ import java.util.stream.Stream;
  *
  * @param segments the segments that have packed extents, by id
  */
-record PackSummary(long packCount, List<PackedSegment> segments) {
+record PackSummary(long packCount, long oldestCreateTimeMillis, List<PackedSegment> segments) {
     private static final double SPARSE_LIVE_FRACTION = 0.25;
 
     static PackSummary summarizePacks(Stream<PackRow> packs, CompactionSettings settings, long timeMillis) {
         SortedMap<Long, PackedSegment> segments = new TreeMap<>();
         long packCount = 0;
+        long oldestCreateTimeMillis = Long.MAX_VALUE;
         for (Iterator<PackRow> iterator = packs.iterator(); iterator.hasNext(); packCount++) {
             PackRow pack = iterator.next();
+            oldestCreateTimeMillis = Math.min(oldestCreateTimeMillis, pack.createTimeMillis());
             long ageMillis = timeMillis - pack.createTimeMillis();
             boolean sparse = ageMillis >= settings.minSparsePackAge().toMillis()
                     && pack.getLiveBytes() < SPARSE_LIVE_FRACTION * pack.sizeBytes();
@@ -30,12 +32,13 @@ record PackSummary(long packCount, List<PackedSegment> segments) {
                 segments.merge(extent.segmentId(), segment, PackedSegment::mergeWith);
             }
         }
-        return new PackSummary(packCount, List.copyOf(segments.values()));
+        return new PackSummary(packCount, oldestCreateTimeMillis, List.copyOf(segments.values()));
     }
 
     CompactionBacklog getBacklog() {
         return new CompactionBacklog(
                 packCount,
-                segments.stream().mapToLong(PackedSegment::packedBytes).sum());
+                segments.stream().mapToLong(PackedSegment::packedBytes).sum(),
+                oldestCreateTimeMillis);
     }
 }

@@ -13,13 +13,12 @@ import java.util.List;
 
 /** Compaction and garbage collection of one epoch. Thread-safe; the methods that end in "Now" block. */
 final class BackgroundWork {
-    private final MaintenanceHost host;
+    private final MaintenanceContext context;
     private final Compactor compactor;
     private final GarbageCollection garbageCollection;
 
     BackgroundWork(NodeResources node, EpochContext epoch, MaintenanceHost host, boolean retentionPaused) {
-        var context = new MaintenanceContext(host, epoch.store(), epoch.environment());
-        this.host = host;
+        this.context = new MaintenanceContext(host, epoch.store(), epoch.environment());
         this.compactor = new Compactor(
                 context,
                 node.allocator(),
@@ -39,7 +38,7 @@ final class BackgroundWork {
     }
 
     void checkpointNow() {
-        host.checkpointNow();
+        context.host().checkpointNow();
     }
 
     void compactNow() {
@@ -64,10 +63,16 @@ final class BackgroundWork {
         return new ContainerStatus.Backlog(
                 log.size(),
                 LiveChunk.sumSizeBytes(log),
+                log.isEmpty() ? 0 : getAgeMillis(log.getFirst().getHeader().commitTimeMillis()),
                 journal.tables().size(),
                 journal.intents().size(),
                 packs.packCount(),
                 packs.packedBytes(),
+                packs.packCount() == 0 ? 0 : getAgeMillis(packs.oldestCreateTimeMillis()),
                 garbageCollection.getStatus());
+    }
+
+    private long getAgeMillis(long timeMillis) {
+        return Math.max(0, context.getTimeMillis() - timeMillis);
     }
 }

@@ -86,6 +86,8 @@ final class EpochScope {
                     state,
                     new ContainerStatus.TakeoverCost(
                             Duration.ofNanos(environment.clock().nanoTime() - startNanos),
+                            takeover.getSealDuration(),
+                            takeover.getClaimDuration(),
                             requests.getRequestCount(),
                             requests.getListRequestCount()));
         });

@@ -15,6 +15,7 @@ import io.epochstore.core.layout.SystemChunkKey;
 import io.epochstore.core.takeover.EpochRecovery.SealedEpoch;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -43,6 +44,8 @@ public final class Takeover {
     private final Scheduler scheduler;
     private final EpochSearch epochs;
     private @Nullable EpochRecovery prefetched;
+    private Duration sealDuration = Duration.ZERO;
+    private Duration claimDuration = Duration.ZERO;
 
     public Takeover(ContainerStore store, Environment environment) {
         this.store = store;
@@ -145,13 +148,26 @@ public final class Takeover {
         return Optional.empty();
     }
 
+    /** Returns the time in which the latest {@link #claim} scanned and sealed the previous epoch. */
+    public Duration getSealDuration() {
+        return sealDuration;
+    }
+
+    /** Returns the time in which the latest {@link #claim} created its epoch record. */
+    public Duration getClaimDuration() {
+        return claimDuration;
+    }
+
     private Optional<EpochRecovery> openLatestEpoch(long hintEpoch) {
         return epochs.findLatest(hintEpoch).map(epochRecord -> new EpochRecovery(store, scheduler, epochRecord));
     }
 
     private SealedEpoch sealEpoch(EpochRecovery recovery, TakeoverHint hint, boolean sealsObserved) {
         try {
-            return recovery.seal(hint, sealsObserved);
+            long startNanos = environment.clock().nanoTime();
+            SealedEpoch sealedEpoch = recovery.seal(hint, sealsObserved);
+            sealDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
+            return sealedEpoch;
         } catch (CorruptObjectException exception) {
             throwUnlessSuperseded(recovery, exception);
             throw new FencedException(
@@ -169,7 +185,7 @@ public final class Takeover {
 
     private RecoveredState claimFirstEpoch(String ownerId) {
         JournalState snapshot = JournalState.createInitial(store.containerId());
-        new EpochRecord(ownerId, generateAttemptId(), 0, 0, snapshot).create(store);
+        createRecord(new EpochRecord(ownerId, generateAttemptId(), 0, 0, snapshot));
         return new RecoveredState(snapshot, List.of());
     }
 
@@ -177,14 +193,19 @@ public final class Takeover {
         long timeMillis = store.objects().estimateTimeMillis().orElseGet(environment.clock()::currentTimeMillis);
         JournalState snapshot =
                 previous.state().journal().startNextEpoch(previous.journalSeal(), previous.logSeal(), timeMillis);
-        new EpochRecord(
-                        ownerId,
-                        generateAttemptId(),
-                        previous.journalSeal().offset(),
-                        previous.logSeal().offset(),
-                        snapshot)
-                .create(store);
+        createRecord(new EpochRecord(
+                ownerId,
+                generateAttemptId(),
+                previous.journalSeal().offset(),
+                previous.logSeal().offset(),
+                snapshot));
         return new RecoveredState(snapshot, previous.state().liveLog());
+    }
+
+    private void createRecord(EpochRecord epochRecord) {
+        long startNanos = environment.clock().nanoTime();
+        epochRecord.create(store);
+        claimDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
     }
 
     private UUID generateAttemptId() {

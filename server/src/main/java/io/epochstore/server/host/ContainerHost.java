@@ -11,6 +11,7 @@ import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.server.cluster.ClusterView;
+import io.epochstore.server.metrics.NodeMetrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +25,7 @@ public final class ContainerHost implements AutoCloseable {
     private static final int MAX_TAKEOVER_REPORTS = 4096;
 
     private final List<ContainerSupervisor> supervisors;
+    private final NodeMetrics metrics;
     private final Queue<TakeoverReport> takeovers =
             Queues.synchronizedQueue(EvictingQueue.create(MAX_TAKEOVER_REPORTS));
     private final List<Runnable> stateListeners = new CopyOnWriteArrayList<>();
@@ -36,6 +38,7 @@ public final class ContainerHost implements AutoCloseable {
 
     /** Creates a host that follows the views of the coordinator in {@code context}. */
     public ContainerHost(HostContext context) {
+        this.metrics = context.metrics();
         var listener = new SupervisorListener();
         this.supervisors = IntStream.range(
                         0, context.coordinator().getView().assignment().getContainersCount())
@@ -48,6 +51,15 @@ public final class ContainerHost implements AutoCloseable {
     /** Runs {@code listener}, which must not block, whenever a container starts or stops serving. */
     public void addStateListener(Runnable listener) {
         stateListeners.add(listener);
+    }
+
+    public NodeMetrics getMetrics() {
+        return metrics;
+    }
+
+    /** Returns the number of containers whose latest prefetch or takeover failed. */
+    public long countFailedContainers() {
+        return supervisors.stream().filter(ContainerSupervisor::hasOpenFailure).count();
     }
 
     public int getContainerCount() {

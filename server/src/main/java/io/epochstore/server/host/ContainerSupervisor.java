@@ -243,6 +243,7 @@ final class ContainerSupervisor {
             scheduler.await(container.prefetch(hint));
             long prefetchMillis = stopwatch.elapsed().toMillis();
             hint = requestHandoff().orElse(hint);
+            context.metrics().recordHandoff(Duration.ofMillis(prefetchMillis), stopwatch.elapsed());
             description = "handoff (prefetched at " + prefetchMillis + " ms, sealed at "
                     + stopwatch.elapsed().toMillis() + " ms)";
         }
@@ -250,6 +251,7 @@ final class ContainerSupervisor {
         long durationMillis = stopwatch.elapsed().toMillis();
         openFailure = null;
         context.routingTable().mergeServingRoute(containerId, context.self(), status.epoch());
+        context.metrics().recordTakeover(planned, stopwatch.elapsed(), status.takeover());
         listener.onTakeover(TakeoverReport.newBuilder()
                 .setContainerId(containerId)
                 .setEpoch(status.epoch())

@@ -4,6 +4,7 @@ import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.cluster.Coordinator;
+import io.epochstore.server.metrics.NodeMetrics;
 
 /** What the container supervisors of one node share. */
 public record HostContext(
@@ -12,4 +13,5 @@ public record HostContext(
         Coordinator coordinator,
         HandoffTransport transport,
         RoutingTable routingTable,
+        NodeMetrics metrics,
         Scheduler scheduler) {}

@@ -10,6 +10,8 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.metrics.StoreRequestMetrics;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -31,10 +33,18 @@ final class MonitoredBucket implements ObjectStore {
     private final Semaphore probePermits = new Semaphore(MAX_CONCURRENT_PROBES);
     private final RequestTracker reads = new RequestTracker();
     private final RequestTracker creates = new RequestTracker();
+    private final StoreRequestMetrics createMetrics;
+    private final StoreRequestMetrics readMetrics;
+    private final StoreRequestMetrics deleteMetrics;
+    private final StoreRequestMetrics listMetrics;
 
-    MonitoredBucket(ObjectStore delegate, Scheduler scheduler) {
+    MonitoredBucket(ObjectStore delegate, Scheduler scheduler, MeterRegistry registry) {
         this.delegate = delegate;
         this.scheduler = scheduler;
+        this.createMetrics = new StoreRequestMetrics(registry, "create");
+        this.readMetrics = new StoreRequestMetrics(registry, "read");
+        this.deleteMetrics = new StoreRequestMetrics(registry, "delete");
+        this.listMetrics = new StoreRequestMetrics(registry, "list");
     }
 
     void onTick() {
@@ -68,27 +78,30 @@ final class MonitoredBucket implements ObjectStore {
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        return creates.trackRequest(() -> delegate.create(key, content));
+        return creates.trackRequest(() -> createMetrics.measureRequest(() -> delegate.create(key, content)));
     }
 
     @Override
     public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
-        return creates.trackAsyncRequest(delegate.createAsync(key, content, scheduler));
+        return creates.trackAsyncRequest(
+                createMetrics.measureAsyncRequest(() -> delegate.createAsync(key, content, scheduler)));
     }
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        return reads.trackRequest(() -> delegate.read(key, range));
+        return reads.trackRequest(() -> readMetrics.measureRequest(() -> delegate.read(key, range)));
     }
 
     @Override
     public DeleteResult delete(List<String> keys) {
-        return delegate.delete(keys);
+        DeleteResult result = deleteMetrics.measureRequest(() -> delegate.delete(keys));
+        result.failures().stream().findFirst().ifPresent(failure -> deleteMetrics.recordError(failure.kind()));
+        return result;
     }
 
     @Override
     public ListPage list(String prefix, @Nullable String cursor) {
-        return delegate.list(prefix, cursor);
+        return listMetrics.measureRequest(() -> delegate.list(prefix, cursor));
     }
 
     @Override

@@ -4,13 +4,14 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.StripedObjectStore;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Scheduler;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 
 /**
  * Derives this node's {@link StoreHealth} from the responses to its requests. A container stalls if any bucket fails
  * either its reads or its creates, so the worst of these decides.
  *
- * <p>The store is thread-safe. {@link #onTick} and {@link #getHealth} are confined to one thread.
+ * <p>Thread-safe, except that {@link #onTick} is confined to one thread.
  */
 public final class StoreMonitor {
     static final int UNREACHABLE_TICKS = 11;
@@ -26,14 +27,14 @@ public final class StoreMonitor {
     private final List<MonitoredBucket> buckets;
     private final ObjectStore store;
 
-    private StoreHealth health = StoreHealth.REACHABLE;
+    private volatile StoreHealth health = StoreHealth.REACHABLE;
     private int remainingRecoveryTicks;
     private long verificationTicks;
 
     /** Creates a monitor of {@code buckets}, which make a single attempt for each call. */
-    public StoreMonitor(List<ObjectStore> buckets, Scheduler scheduler) {
+    public StoreMonitor(List<ObjectStore> buckets, Scheduler scheduler, MeterRegistry registry) {
         this.buckets = buckets.stream()
-                .map(bucket -> new MonitoredBucket(bucket, scheduler))
+                .map(bucket -> new MonitoredBucket(bucket, scheduler, registry))
                 .toList();
         this.store = buckets.size() == 1 ? this.buckets.getFirst() : new StripedObjectStore(this.buckets, scheduler);
     }

@@ -21,6 +21,7 @@ import io.epochstore.protocol.v1.RunMaintenanceRequest;
 import io.epochstore.protocol.v1.SetRetentionPausedRequest;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.cluster.ClusterOperations;
 import io.epochstore.server.cluster.ClusterView;
@@ -28,6 +29,7 @@ import io.epochstore.server.cluster.CoordinationException;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.host.StoreMonitor;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
@@ -37,15 +39,25 @@ import java.util.function.Supplier;
 /** The operator API. Status calls answer from memory. Thread-safe. */
 public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     private final String clusterId;
+    private final String statusUrl;
     private final HostContext context;
     private final ContainerHost host;
+    private final StoreMonitor store;
     private final RequestRouter router;
     private final ClusterOperations operations;
 
-    public AdminService(String clusterId, HostContext context, ContainerHost host, RequestRouter router) {
+    public AdminService(
+            String clusterId,
+            String statusUrl,
+            HostContext context,
+            ContainerHost host,
+            StoreMonitor store,
+            RequestRouter router) {
         this.clusterId = clusterId;
+        this.statusUrl = statusUrl;
         this.context = context;
         this.host = host;
+        this.store = store;
         this.router = router;
         this.operations = new ClusterOperations(context.coordinator());
     }
@@ -78,14 +90,20 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
     @Override
     public void getNodeStatus(GetNodeStatusRequest request, StreamObserver<NodeReport> responses) {
+        completeCall(responses, createNodeReport());
+    }
+
+    public NodeReport createNodeReport() {
         MemoryBudget budget = context.factory().getAppendBudget();
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setNodeId(context.self().getNodeId())
+                .setStatusUrl(statusUrl)
+                .setStoreUnreachable(store.getHealth() == StoreHealth.UNREACHABLE)
                 .setMemoryUsedBytes(budget.getUsedBytes())
                 .setMemoryBudgetBytes(budget.getCapacityBytes())
                 .addAllTakeovers(host.getTakeovers());
         host.getServingContainers().forEach(container -> report.addContainers(toReport(container)));
-        completeCall(responses, report.build());
+        return report.build();
     }
 
     @Override
@@ -173,8 +191,10 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .setAppendBytesPerSecond(container.appendBytesPerSecond())
                 .setLiveLogChunkCount(backlog.liveLogChunks())
                 .setLiveLogBytes(backlog.liveLogBytes())
+                .setLiveLogAgeMillis(backlog.liveLogAgeMillis())
                 .setPackChunkCount(backlog.packCount())
                 .setPackBytes(backlog.packedBytes())
+                .setOldestPackAgeMillis(backlog.oldestPackAgeMillis())
                 .setGarbageChunkCount(backlog.gc().garbageChunks())
                 .setGarbageBytes(backlog.gc().garbageBytes())
                 .setOldestGarbageAgeMillis(backlog.gc().oldestGarbageAgeMillis())

@@ -130,10 +130,14 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
         // The callbacks live until the commit, so they must not reference the batch and its payloads.
         int containerId = batch.containerId;
         ImmutableLongArray requestIds = batch.requestIds.build();
+        long startNanos = System.nanoTime();
         router.dispatchRequest(
                 containerId,
                 container -> container.append(batch.appends, batch.payloads.retain()::release),
-                outcomes -> addReplies(requestIds, index -> toReply(containerId, outcomes.get(index))),
+                outcomes -> {
+                    router.getMetrics().recordAppendBatch(startNanos);
+                    addReplies(requestIds, index -> toReply(containerId, outcomes.get(index)));
+                },
                 error -> addReplies(requestIds, _ -> AppendReply.newBuilder().setError(error)));
     }
 

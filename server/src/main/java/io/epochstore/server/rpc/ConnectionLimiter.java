@@ -10,14 +10,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A handler of a listening channel that closes accepted connections above a limit. */
-final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
+public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimiter.class);
 
     private final int maxConnections;
     private final Semaphore permits;
     private long refusedCount;
 
-    ConnectionLimiter(int maxConnections) {
+    public ConnectionLimiter(int maxConnections) {
         this.maxConnections = maxConnections;
         this.permits = new Semaphore(maxConnections);
     }

@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc;
 
+import com.google.common.collect.Streams;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.SerialExecutor;
 import io.grpc.netty.NettyChannelBuilder;
@@ -18,6 +19,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
@@ -35,6 +37,13 @@ public final class EventLoops implements AutoCloseable {
     /** Returns an executor on the next event loop in rotation. */
     public SerialExecutor newSerialExecutor() {
         return new EventLoopExecutor(group.next());
+    }
+
+    /** Completes when every event loop has run a task. */
+    public CompletableFuture<Void> whenResponsive() {
+        return CompletableFuture.allOf(Streams.stream(group)
+                .map(loop -> CompletableFuture.runAsync(() -> {}, loop))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Runs {@code action} after the caller's current task, on the same thread if that is an event loop. */

@@ -2,6 +2,8 @@ package io.epochstore.server.rpc;
 
 import com.google.common.net.HostAndPort;
 import io.epochstore.protocol.ClusterIdInterceptor;
+import io.epochstore.protocol.v1.GetNodeStatusRequest;
+import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.GetPositionRequest;
 import io.epochstore.protocol.v1.peer.HandOffRequest;
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * a channel in reconnect backoff.
  */
 public final class PeerClient implements HeartbeatTransport, HandoffTransport {
-    private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
     private final EventLoops eventLoops;
     private final InetAddress bindAddress;
@@ -71,25 +73,30 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport {
     public CompletableFuture<EpochPosition> requestPosition(Member owner, int containerId) {
         GetPositionRequest request =
                 GetPositionRequest.newBuilder().setContainerId(containerId).build();
-        return callOwner(owner, (stub, observer) -> stub.getPosition(request, observer));
+        return callPeer(owner, (stub, observer) -> stub.getPosition(request, observer));
     }
 
     @Override
     public CompletableFuture<EpochPosition> requestHandoff(Member owner, HandOffRequest request) {
-        return callOwner(owner, (stub, observer) -> stub.handOff(request, observer));
+        return callPeer(owner, (stub, observer) -> stub.handOff(request, observer));
     }
 
-    private CompletableFuture<EpochPosition> callOwner(
-            Member owner, BiConsumer<PeerServiceGrpc.PeerServiceStub, StreamObserver<EpochPosition>> call) {
-        var position = new CompletableFuture<EpochPosition>();
-        ManagedChannel channel = openChannel(owner);
+    public CompletableFuture<NodeReport> requestReport(Member peer) {
+        return callPeer(
+                peer, (stub, observer) -> stub.getNodeStatus(GetNodeStatusRequest.getDefaultInstance(), observer));
+    }
+
+    private <T> CompletableFuture<T> callPeer(
+            Member peer, BiConsumer<PeerServiceGrpc.PeerServiceStub, StreamObserver<T>> call) {
+        var response = new CompletableFuture<T>();
+        ManagedChannel channel = openChannel(peer);
         call.accept(
-                PeerServiceGrpc.newStub(channel).withDeadlineAfter(HANDOFF_TIMEOUT),
+                PeerServiceGrpc.newStub(channel).withDeadlineAfter(CALL_TIMEOUT),
                 new CallObserver<>(
                         channel,
-                        position::complete,
-                        status -> position.completeExceptionally(status.asRuntimeException())));
-        return position;
+                        response::complete,
+                        status -> response.completeExceptionally(status.asRuntimeException())));
+        return response;
     }
 
     private ManagedChannel openChannel(Member peer) {

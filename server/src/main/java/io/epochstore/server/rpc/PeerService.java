@@ -2,6 +2,8 @@ package io.epochstore.server.rpc;
 
 import static io.epochstore.server.rpc.Calls.completeCall;
 
+import io.epochstore.protocol.v1.GetNodeStatusRequest;
+import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.GetPositionRequest;
 import io.epochstore.protocol.v1.peer.HandOffRequest;
@@ -26,6 +28,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     private static final Duration ASSIGNMENT_LAG_TIMEOUT = Duration.ofMillis(500);
 
     private final ContainerHost host;
+    private final AdminService admin;
     private final Coordinator coordinator;
     private final Scheduler scheduler;
     private final Set<ResponseStream<Heartbeat>> monitors = ConcurrentHashMap.newKeySet();
@@ -33,8 +36,9 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     /** Guarded by this. */
     private @Nullable Heartbeat latestHeartbeat;
 
-    public PeerService(ContainerHost host, Coordinator coordinator, Scheduler scheduler) {
+    public PeerService(ContainerHost host, AdminService admin, Coordinator coordinator, Scheduler scheduler) {
         this.host = host;
+        this.admin = admin;
         this.coordinator = coordinator;
         this.scheduler = scheduler;
     }
@@ -53,6 +57,11 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
         if (latestHeartbeat != null) {
             stream.sendResponse(latestHeartbeat);
         }
+    }
+
+    @Override
+    public void getNodeStatus(GetNodeStatusRequest request, StreamObserver<NodeReport> responses) {
+        admin.getNodeStatus(request, responses);
     }
 
     @Override

@@ -62,6 +62,7 @@ final class RangeReadHandler {
             throw new RequestException(
                     ErrorReason.OVERLOADED, "the node already serves " + MAX_CONCURRENT_READS + " range reads");
         }
+        long startNanos = System.nanoTime();
         try (RangeRead read =
                 scheduler.await(container.openRead(request.getSegmentId(), request.getOffset(), maxLength))) {
             ReadResponse.Builder next =
@@ -72,6 +73,9 @@ final class RangeReadHandler {
             while (next.getOffset() < next.getEndOffset()) {
                 ByteBuf bytes = scheduler.await(read.readNext()).orElseThrow();
                 try {
+                    if (next.getOffset() == request.getOffset()) {
+                        router.getMetrics().recordRead(startNanos);
+                    }
                     sendBytes(bytes, next, responses);
                 } finally {
                     bytes.release();

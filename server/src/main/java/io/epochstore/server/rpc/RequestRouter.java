@@ -11,6 +11,7 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.host.RoutingTable;
+import io.epochstore.server.metrics.NodeMetrics;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -60,12 +61,21 @@ public final class RequestRouter {
         Futures.addCallback(result, onSuccess, failure -> onError.accept(toError(containerId, failure)));
     }
 
+    NodeMetrics getMetrics() {
+        return host.getMetrics();
+    }
+
     ErrorDetail toError(int containerId, Throwable failure) {
-        return addRedirect(containerId, Errors.toError(failure));
+        return addRedirect(containerId, countError(Errors.toError(failure)));
     }
 
     ErrorDetail toError(int containerId, ErrorCode code, String message, long offset) {
-        return addRedirect(containerId, Errors.toError(code, message, offset));
+        return addRedirect(containerId, countError(Errors.toError(code, message, offset)));
+    }
+
+    private ErrorDetail countError(ErrorDetail error) {
+        getMetrics().recordError(error.getReason());
+        return error;
     }
 
     private ErrorDetail addRedirect(int containerId, ErrorDetail error) {

@@ -12,6 +12,7 @@ import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.cluster.ClusterAgent;
 import io.epochstore.simulator.Simulation;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -71,7 +72,8 @@ class StoreMonitorTest {
         });
         new Simulation(1)
                 .run(environment -> scenario.accept(
-                        new StoreMonitor(List.of(healthyBucket, failing), environment.scheduler()),
+                        new StoreMonitor(
+                                List.of(healthyBucket, failing), environment.scheduler(), new SimpleMeterRegistry()),
                         environment.scheduler()));
     }
 

@@ -1,0 +1,26 @@
+package io.epochstore.server.monitoring;
+
+import io.epochstore.protocol.v1.NodeReport;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.server.host.ContainerHost;
+import io.epochstore.server.host.HostContext;
+import io.epochstore.server.host.StoreMonitor;
+import io.epochstore.server.rpc.EventLoops;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/**
+ * The parts of a node that the HTTP endpoints read.
+ *
+ * @param readiness whether the node is admitted and not draining
+ * @param reportSource requests a member's report, with a timeout
+ */
+public record MonitoredNode(
+        String clusterId,
+        HostContext context,
+        ContainerHost host,
+        StoreMonitor store,
+        EventLoops eventLoops,
+        BooleanSupplier readiness,
+        Function<Member, CompletableFuture<NodeReport>> reportSource) {}

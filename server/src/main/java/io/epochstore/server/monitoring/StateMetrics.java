@@ -1,0 +1,169 @@
+package io.epochstore.server.monitoring;
+
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.GcStatus;
+import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.server.host.ContainerHost.ServingContainer;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** The metrics that a scrape computes from the node's state. They cost nothing between scrapes. Not thread-safe. */
+final class StateMetrics {
+    private final MonitoredNode node;
+    private final MeterRegistry registry;
+
+    private Map<Integer, ContainerMeters> containers = new HashMap<>();
+
+    StateMetrics(MonitoredNode node, MeterRegistry registry) {
+        this.node = node;
+        this.registry = registry;
+        var coordinator = node.context().coordinator();
+        var appendBudget = node.context().factory().getAppendBudget();
+        addNodeGauge(
+                "ready",
+                "1 if the node is a live member and not draining",
+                () -> toNumber(node.readiness().getAsBoolean()));
+        addNodeGauge("zookeeper.reachable", "1 if ZooKeeper answers the node", () -> toNumber(!coordinator.isStale()));
+        addNodeGauge(
+                "store.reachable",
+                "1 if every bucket answers the node",
+                () -> toNumber(node.store().getHealth() != StoreHealth.UNREACHABLE));
+        addNodeGauge("cluster.containers", "The container count of the cluster", node.host()::getContainerCount);
+        addNodeGauge("serving.containers", "Containers that the node serves", () -> containers.size());
+        addNodeGauge("failed.containers", "Containers that the node fails to open", node.host()::countFailedContainers);
+        addNodeGauge(
+                "append.memory.used.bytes", "Memory of appends that await a checkpoint", appendBudget::getUsedBytes);
+        addNodeGauge("append.memory.limit.bytes", "The setting append-memory", appendBudget::getCapacityBytes);
+        new JvmMemoryMetrics().bindTo(registry);
+        new FileDescriptorMetrics().bindTo(registry);
+        new UptimeMetrics().bindTo(registry);
+        FunctionCounter.builder(
+                        "process.cpu.seconds",
+                        ProcessHandle.current(),
+                        process -> process.info()
+                                        .totalCpuDuration()
+                                        .orElse(Duration.ZERO)
+                                        .toMillis()
+                                / 1e3)
+                .description("User and system CPU time")
+                .register(registry);
+    }
+
+    /** Samples the serving containers, and removes the series of the others. */
+    void refreshContainers() {
+        Map<Integer, ContainerMeters> serving = new HashMap<>();
+        for (ServingContainer container : node.host().getServingContainers()) {
+            ContainerStatus status = container.status();
+            ContainerMeters meters = containers.remove(status.containerId());
+            if (meters == null) {
+                meters = new ContainerMeters(status);
+            }
+            meters.status = status;
+            serving.put(status.containerId(), meters);
+        }
+        containers.values().forEach(stopped -> stopped.meters.forEach(registry::remove));
+        containers = serving;
+    }
+
+    private void addNodeGauge(String name, String description, Supplier<Number> value) {
+        Gauge.builder("epochstore." + name, value).description(description).register(registry);
+    }
+
+    private static int toNumber(boolean value) {
+        return value ? 1 : 0;
+    }
+
+    /** The series of one serving container. */
+    private final class ContainerMeters {
+        private static final String PREFIX = "epochstore.container.";
+
+        private final List<Meter> meters = new ArrayList<>();
+        private final Tags tags;
+        private ContainerStatus status;
+
+        ContainerMeters(ContainerStatus initialStatus) {
+            status = initialStatus;
+            // Kubernetes service discovery commonly sets the label "container".
+            tags = Tags.of("container_id", Integer.toString(status.containerId()));
+            addCounter("appends", "Committed appends", () -> status.load().appendCount());
+            addCounter(
+                    "appended.bytes",
+                    "Committed payload bytes",
+                    () -> status.load().appendedBytes());
+            addCounter(
+                    "read.bytes",
+                    "Bytes delivered to readers",
+                    () -> status.load().readBytes());
+            addGauge("epoch", "The current epoch", () -> status.epoch());
+            addGauge(
+                    "live.log.chunks",
+                    "Log chunks that await a checkpoint",
+                    () -> status.backlog().liveLogChunks());
+            addGauge(
+                    "live.log.bytes",
+                    "The size of the live log",
+                    () -> status.backlog().liveLogBytes());
+            addGauge(
+                    "live.log.age.seconds",
+                    "The age of the oldest live log chunk",
+                    () -> status.backlog().liveLogAgeMillis() / 1e3);
+            addGauge(
+                    "pack.chunks",
+                    "Packs that await compaction",
+                    () -> status.backlog().packCount());
+            addGauge("pack.bytes", "Live bytes in packs", () -> status.backlog().packedBytes());
+            addGauge(
+                    "pack.age.seconds",
+                    "The age of the oldest pack",
+                    () -> status.backlog().oldestPackAgeMillis() / 1e3);
+            addGauge(
+                    "garbage.chunks",
+                    "Marked chunks that await deletion",
+                    () -> getGcStatus().garbageChunks());
+            addGauge(
+                    "garbage.bytes",
+                    "The size of the marked chunks",
+                    () -> getGcStatus().garbageBytes());
+            addGauge(
+                    "garbage.age.seconds",
+                    "The age of the oldest mark",
+                    () -> getGcStatus().oldestGarbageAgeMillis() / 1e3);
+            addCounter("collected.chunks", "Deleted chunks", () -> getGcStatus().collectedChunks());
+            addGauge(
+                    "retention.paused",
+                    "1 if an operator or a clock disagreement has paused retention",
+                    () -> toNumber(getGcStatus().retentionPaused()));
+        }
+
+        private GcStatus getGcStatus() {
+            return status.backlog().gc();
+        }
+
+        private void addGauge(String name, String description, Supplier<Number> value) {
+            meters.add(Gauge.builder(PREFIX + name, value)
+                    .description(description)
+                    .tags(tags)
+                    .register(registry));
+        }
+
+        private void addCounter(String name, String description, Supplier<Number> value) {
+            meters.add(FunctionCounter.builder(
+                            PREFIX + name, this, _ -> value.get().doubleValue())
+                    .description(description)
+                    .tags(tags)
+                    .register(registry));
+        }
+    }
+}
