@@ -1,0 +1,13 @@
+# After `mvn package`: docker build --file deploy/Dockerfile --tag epochstore:0.1.0 cli/target
+FROM eclipse-temurin:25-jre
+
+ARG VERSION=0.1.0
+ADD epochstore-${VERSION}.tar.gz /opt/
+ENV PATH=/opt/epochstore-${VERSION}/bin:$PATH
+
+USER 10001:10001
+EXPOSE 7400 7480
+
+# The launcher replaces itself with the JVM, which therefore receives SIGTERM and drains.
+ENTRYPOINT ["epochstore"]
+CMD ["node"]
