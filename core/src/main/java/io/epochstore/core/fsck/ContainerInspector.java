@@ -1,10 +1,7 @@
 package io.epochstore.core.fsck;
 
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.chunk.ChunkExtent;
-import io.epochstore.core.chunk.ChunkReader;
 import io.epochstore.core.journal.JournalState;
-import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Parallel;
@@ -16,19 +13,11 @@ import io.epochstore.core.table.TableStore;
 import io.epochstore.core.takeover.RecoveredState;
 import io.epochstore.core.takeover.Takeover;
 import io.epochstore.runtime.Environment;
-import io.netty.buffer.ByteBuf;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 
 /**
  * Read-only access to a container that may have a live owner. One task uses it, except where a method says otherwise.
@@ -42,7 +31,6 @@ final class ContainerInspector {
     static final int PAGE_SIZE = 1024;
 
     private static final int MAX_CONCURRENT_OBJECTS = 8;
-    private static final int PAYLOAD_READ_BYTES = 2 << 20;
     private static final int MAX_QUERY_ATTEMPTS = 32;
 
     /** One journal version, with exactly its tables and its live log. */
@@ -54,7 +42,6 @@ final class ContainerInspector {
     private final Environment environment;
     private final Takeover recovery;
     private final TableStore tables;
-    private final ChunkReader chunks;
     private Version version;
 
     /** Recovers the first version. Blocks. */
@@ -63,7 +50,6 @@ final class ContainerInspector {
         this.environment = environment;
         recovery = new Takeover(store, environment);
         tables = new TableStore(store, environment.scheduler(), cache, TableSettings.DEFAULT);
-        chunks = new ChunkReader(store, environment.scheduler());
         version = recoverVersion();
     }
 
@@ -133,44 +119,6 @@ final class ContainerInspector {
     /** Returns true with probability {@code fraction}. Thread-safe. */
     boolean drawSample(double fraction) {
         return fraction >= 1 || (fraction > 0 && environment.random().nextDouble() < fraction);
-    }
-
-    /**
-     * Checks that the footer of {@code key} has each of {@code extents}, and returns the number of payload bytes
-     * verified. Thread-safe.
-     */
-    long verifyChunk(ChunkKey key, List<ChunkExtent> extents, double payloadFraction) {
-        Set<ChunkExtent> described = new HashSet<>(chunks.readFooter(key));
-        for (ChunkExtent extent : extents) {
-            if (!described.contains(extent)) {
-                throw new CorruptObjectException(key, "the footer lacks " + extent + ", which the tables reference");
-            }
-        }
-        return drawSample(payloadFraction) ? verifyPayloads(chunks, extents) : 0;
-    }
-
-    /** Reads adjacent small extents together and a large one in parts, so that requests have a bounded size. */
-    static long verifyPayloads(ChunkReader chunks, List<ChunkExtent> extents) {
-        Deque<ChunkExtent> remaining = extents.stream()
-                .sorted(Comparator.comparingInt(ChunkExtent::position))
-                .collect(Collectors.toCollection(ArrayDeque::new));
-        while (!remaining.isEmpty()) {
-            ChunkExtent first = remaining.removeFirst();
-            if (first.length() > PAYLOAD_READ_BYTES) {
-                for (long offset = first.startOffset(); offset < first.getEndOffset(); offset += PAYLOAD_READ_BYTES) {
-                    chunks.readRange(first, offset, (int) Math.min(PAYLOAD_READ_BYTES, first.getEndOffset() - offset))
-                            .release();
-                }
-            } else {
-                List<ChunkExtent> group = new ArrayList<>(List.of(first));
-                while (!remaining.isEmpty()
-                        && remaining.getFirst().getEndPosition() - first.position() <= PAYLOAD_READ_BYTES) {
-                    group.add(remaining.removeFirst());
-                }
-                chunks.readExtents(group).forEach(ByteBuf::release);
-            }
-        }
-        return extents.stream().mapToLong(ChunkExtent::length).sum();
     }
 
     private <T> Optional<Failure<T>> tryVerify(Findings findings, T item, ToLongFunction<T> verifier) {

@@ -24,12 +24,14 @@ final class ExtentCheck {
     private record Page(long startOffset, long segmentLength, List<ExtentRow> extents, List<ExtentRow> unlisted) {}
 
     private final ContainerInspector inspector;
+    private final ChunkVerifier chunks;
     private final FsckOptions options;
     private final Findings findings;
     private final List<ExtentRow> pendingChunks = new ArrayList<>();
 
-    ExtentCheck(ContainerInspector inspector, FsckOptions options, Findings findings) {
+    ExtentCheck(ContainerInspector inspector, ChunkVerifier chunks, FsckOptions options, Findings findings) {
         this.inspector = inspector;
+        this.chunks = chunks;
         this.options = options;
         this.findings = findings;
     }
@@ -141,8 +143,8 @@ final class ExtentCheck {
         inspector.verifyAll(
                 findings,
                 pendingChunks,
-                extent ->
-                        inspector.verifyChunk(extent.chunk(), List.of(extent.getLocation()), options.payloadFraction()),
+                extent -> chunks.verifyChunk(
+                        extent.chunk(), List.of(extent.getLocation()), inspector.drawSample(options.payloadFraction())),
                 (version, extent) -> version.metadata().isReferenced((SegmentChunkKey) extent.chunk()));
         pendingChunks.clear();
     }

@@ -24,6 +24,7 @@ public final class Fsck {
     private final ClusterRecord cluster;
     private final Environment environment;
     private final FsckOptions options;
+    private final ChunkVerifier chunks;
     private final Findings findings = new Findings();
 
     /** The work that a check has done so far. */
@@ -35,6 +36,7 @@ public final class Fsck {
         this.cluster = cluster;
         this.environment = environment;
         this.options = options;
+        this.chunks = new ChunkVerifier(objects, cluster.clusterId(), environment.scheduler());
     }
 
     /** Checks every container. Blocks; call it once. Damage in one container does not stop the check of the others. */
@@ -68,8 +70,8 @@ public final class Fsck {
             boolean tablesIntact = systemCheck.verifyTables();
             if (systemCheck.verifyEpochRecords() && tablesIntact) {
                 List<FsckReport.Segment> segments = new LogReplayCheck(inspector, findings).replayLiveLog();
-                new ExtentCheck(inspector, options, findings).verifySegments(segments);
-                new PackCheck(inspector, options, findings).verifyPacks();
+                new ExtentCheck(inspector, chunks, options, findings).verifySegments(segments);
+                new PackCheck(inspector, chunks, options, findings).verifyPacks();
                 new ListingCheck(inspector, options, findings).compareWithMetadata();
                 return segments;
             }

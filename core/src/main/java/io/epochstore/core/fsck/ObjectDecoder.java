@@ -1,7 +1,6 @@
 package io.epochstore.core.fsck;
 
 import io.epochstore.core.chunk.ChunkExtent;
-import io.epochstore.core.chunk.ChunkReader;
 import io.epochstore.core.journal.JournalRecord;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ClusterRecord;
@@ -46,13 +45,13 @@ public final class ObjectDecoder {
 
     private final ObjectStore objects;
     private final ClusterRecord cluster;
-    private final Scheduler scheduler;
+    private final ChunkVerifier chunks;
 
     /** Creates a decoder for {@code objects}, which must retry transient failures. */
     public ObjectDecoder(ObjectStore objects, ClusterRecord cluster, Scheduler scheduler) {
         this.objects = objects;
         this.cluster = cluster;
-        this.scheduler = scheduler;
+        this.chunks = new ChunkVerifier(objects, cluster.clusterId(), scheduler);
     }
 
     /**
@@ -72,8 +71,7 @@ public final class ObjectDecoder {
                 describeSlot(new LogReader(store).readSlot(slot), written -> describeLog(written.content()));
             case TableKey table ->
                 objects.readBytes(key.format(), ByteRange.all()).map(bytes -> decodeTable(table, bytes));
-            case PackKey _, SegmentChunkKey _ ->
-                readIfPresent(() -> new ChunkContent(new ChunkReader(store, scheduler).readFooter(key)));
+            case PackKey _, SegmentChunkKey _ -> readIfPresent(() -> new ChunkContent(chunks.readFooter(key)));
         };
     }
 
@@ -89,8 +87,7 @@ public final class ObjectDecoder {
                 log.readChunk(written.content()).ifPresent(LogChunk::close);
             }
         } else if (key instanceof PackKey || key instanceof SegmentChunkKey) {
-            var chunks = new ChunkReader(getStore(key), scheduler);
-            var _ = readIfPresent(() -> ContainerInspector.verifyPayloads(chunks, chunks.readFooter(key)));
+            var _ = readIfPresent(() -> chunks.verifyPayloads(key, chunks.readFooter(key)));
         }
     }
 

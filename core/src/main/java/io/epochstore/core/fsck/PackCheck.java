@@ -18,11 +18,13 @@ final class PackCheck {
     private record LivePack(PackKey key, int listedCount, List<ChunkExtent> extents) {}
 
     private final ContainerInspector inspector;
+    private final ChunkVerifier chunks;
     private final FsckOptions options;
     private final Findings findings;
 
-    PackCheck(ContainerInspector inspector, FsckOptions options, Findings findings) {
+    PackCheck(ContainerInspector inspector, ChunkVerifier chunks, FsckOptions options, Findings findings) {
         this.inspector = inspector;
+        this.chunks = chunks;
         this.options = options;
         this.findings = findings;
     }
@@ -59,6 +61,6 @@ final class PackCheck {
                     "its row lists %d live extents, but %d reference it"
                             .formatted(pack.listedCount(), pack.extents().size()));
         }
-        return inspector.verifyChunk(pack.key(), pack.extents(), options.payloadFraction());
+        return chunks.verifyChunk(pack.key(), pack.extents(), inspector.drawSample(options.payloadFraction()));
     }
 }
