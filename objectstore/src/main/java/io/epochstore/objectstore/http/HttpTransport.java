@@ -1,5 +1,6 @@
 package io.epochstore.objectstore.http;
 
+import com.google.common.collect.Streams;
 import io.epochstore.runtime.Environment;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -8,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -19,12 +21,11 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
-import java.util.Deque;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -48,8 +49,7 @@ public final class HttpTransport implements AutoCloseable {
     private final Environment environment;
     private final Bootstrap bootstrap;
     private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
-    /** Most recently used first, so that surplus connections become idle and close. */
-    private final Deque<HttpConnection> idleConnections = new ConcurrentLinkedDeque<>();
+    private final List<ConnectionGroup> groups;
 
     private final Future<?> timeoutChecker;
     private volatile boolean closed;
@@ -72,8 +72,10 @@ public final class HttpTransport implements AutoCloseable {
         this.sslContext = secure ? createSslContext() : null;
         this.stallTimeout = stallTimeout;
         this.environment = environment;
+        this.groups = Streams.stream(eventLoops)
+                .map(loop -> new ConnectionGroup((EventLoop) loop))
+                .toList();
         this.bootstrap = new Bootstrap()
-                .group(eventLoops)
                 .channel(EventLoops.getSocketChannelType())
                 .option(ChannelOption.ALLOCATOR, allocator)
                 // A server may answer and close before it has read the body. That answer must still be read.
@@ -94,15 +96,11 @@ public final class HttpTransport implements AutoCloseable {
      */
     public CompletableFuture<FullHttpResponse> send(RequestHead request, ByteBuf body) {
         byte[] head = request.encode(body.readableBytes());
-        for (HttpConnection connection; (connection = idleConnections.pollFirst()) != null; ) {
-            if (connection.tryAcquire()) {
-                return sendOnConnection(connection, head, body);
-            }
-        }
-        return environment
-                .scheduler()
-                .fork("connect", this::connect)
-                .thenCompose(connection -> sendOnConnection(connection, head, body));
+        ConnectionGroup group = ConnectionGroup.selectGroup(groups);
+        group.inFlightCount().incrementAndGet();
+        return acquireConnection(group)
+                .thenCompose(connection -> sendOnConnection(group, connection, head, body))
+                .whenComplete((_, _) -> group.inFlightCount().decrementAndGet());
     }
 
     /** Blocks until {@code response}, a result of {@link #send}, completes. */
@@ -125,34 +123,44 @@ public final class HttpTransport implements AutoCloseable {
         connections.forEach(HttpConnection::close);
     }
 
-    private CompletableFuture<FullHttpResponse> sendOnConnection(HttpConnection connection, byte[] head, ByteBuf body) {
+    private CompletableFuture<HttpConnection> acquireConnection(ConnectionGroup group) {
+        for (HttpConnection connection; (connection = group.idleConnections().pollFirst()) != null; ) {
+            if (connection.tryAcquire()) {
+                return CompletableFuture.completedFuture(connection);
+            }
+        }
+        return environment.scheduler().fork("connect", () -> connect(group));
+    }
+
+    private CompletableFuture<FullHttpResponse> sendOnConnection(
+            ConnectionGroup group, HttpConnection connection, byte[] head, ByteBuf body) {
         return connection.send(head, body).thenApply(response -> {
             if (body.isReadable() && response.status().code() >= 300) {
                 // A server that refuses an upload may close the connection without announcing it.
                 connection.close();
             } else if (connection.tryMarkIdle()) {
-                idleConnections.addFirst(connection);
+                group.idleConnections().addFirst(connection);
             }
             return response;
         });
     }
 
-    private HttpConnection connect() {
+    private HttpConnection connect(ConnectionGroup group) {
         try {
             if (closed) {
                 throw new IOException("the transport is closed");
             }
-            return openConnection();
+            return openConnection(group);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
     }
 
-    private HttpConnection openConnection() throws IOException {
+    private HttpConnection openConnection(ConnectionGroup group) throws IOException {
         // Resolved here, since resolution blocks. A random address spreads the load and avoids a failed one on retry.
         InetAddress[] addresses = InetAddress.getAllByName(host);
         ChannelFuture connected = bootstrap
-                .clone()
+                .clone(group.eventLoop())
                 .handler(new PipelineInitializer())
                 .connect(addresses[environment.random().nextInt(addresses.length)], port)
                 .awaitUninterruptibly();
@@ -167,7 +175,7 @@ public final class HttpTransport implements AutoCloseable {
         connections.add(connection);
         var _ = connected.channel().closeFuture().addListener(_ -> {
             connections.remove(connection);
-            idleConnections.removeLastOccurrence(connection);
+            group.idleConnections().removeLastOccurrence(connection);
         });
         return connection;
     }
