@@ -9,6 +9,7 @@ import io.epochstore.core.checkpoint.Publisher;
 import io.epochstore.core.checkpoint.VersionSet;
 import io.epochstore.core.segment.Command;
 import io.epochstore.core.segment.CommandProcessor;
+import io.epochstore.core.segment.CommitClock;
 import io.epochstore.core.segment.CommitListener;
 import io.epochstore.core.segment.CommittedState;
 import io.epochstore.core.segment.EpochContext;
@@ -38,6 +39,7 @@ final class EpochOwner implements CommitListener {
     private final VersionSet versions;
     private final Publisher publisher;
     private final Checkpointer checkpointer;
+    private final SuspectIntervalRecorder suspectIntervals;
     private final BackgroundWork background;
     private final Runnable pressureListener;
     private final CompletableFuture<Void> journalFull = new CompletableFuture<>();
@@ -60,18 +62,20 @@ final class EpochOwner implements CommitListener {
         state = new CommittedState(context, account, scope.openTables(recovered.journal()), recovered.liveLog());
         var confirmer = new OwnershipConfirmer(context);
         var source = new SegmentSource(context, state, node.readBudget(), config.read(), load.readBytes());
-        commands = new CommandProcessor(context, config.commit(), state, account, confirmer, this);
+        var commitClock = new CommitClock(
+                context.store().objects(),
+                context.environment().clock(),
+                config.gc().maxClockSkew());
+        commands = new CommandProcessor(context, config.commit(), commitClock, state, account, confirmer, this);
         queries = new SegmentQueries(context, state, confirmer, source);
         tails = new TailRegistry(context, state, confirmer, source);
         versions = new VersionSet(context, scope.getTableStore(), state, recovered.journal(), this::onNewVersion);
         publisher = new Publisher(
                 context, scope.getTableStore(), versions, config.checkpoint().maxDelay());
         checkpointer = new Checkpointer(context, config.checkpoint(), versions, publisher, node.recoveryBudget());
-        background = new BackgroundWork(
-                node,
-                context,
-                new EpochMaintenanceHost(context, versions, publisher, checkpointer, submitCommand),
-                retentionPaused);
+        var host = new EpochMaintenanceHost(context, versions, publisher, checkpointer, submitCommand);
+        suspectIntervals = new SuspectIntervalRecorder(context, host, commitClock);
+        background = new BackgroundWork(node, context, host, retentionPaused);
         pressureListener = () -> context.executor().execute(this::checkpointUnderPressure);
     }
 
@@ -82,6 +86,7 @@ final class EpochOwner implements CommitListener {
         checkpointer.requestCheckpoint();
         publisher.publishNow();
         state.getSnapshot().log().forEach(background::onCommitted);
+        suspectIntervals.start(commands);
         background.start();
     }
 

@@ -142,7 +142,8 @@ final class RetentionEnforcer {
         if (!mayExceedAgeLimit(segment, timeMillis)) {
             return 0;
         }
-        long cutoffMillis = timeMillis - segment.retention().maxAgeMillis();
+        long cutoffMillis =
+                rows.findMinCommitTimeMillis(timeMillis - segment.retention().maxAgeMillis());
         if (segment.lastCommitTimeMillis() < cutoffMillis) {
             return segment.length();
         }

@@ -81,8 +81,9 @@ final class WriterExpirer {
     }
 
     private static List<WriterKey> findExpiredKeys(MetadataView rows, List<WriterRow> writers, long cutoffMillis) {
+        long minCommitMillis = rows.findMinCommitTimeMillis(cutoffMillis);
         return writers.stream()
-                .filter(writer -> writer.lastActiveTimeMillis() < cutoffMillis)
+                .filter(writer -> writer.lastActiveTimeMillis() < minCommitMillis)
                 .filter(writer -> rows.getSegment(writer.segmentId())
                         .filter(segment -> writer.lastAppendEndOffset() <= segment.startOffset())
                         .isPresent())

@@ -18,6 +18,9 @@ public enum Counter {
     /** The total size of the chunks of all garbage rows. */
     GARBAGE_BYTES(11);
 
+    /** The code of the rows that map the end of a suspect interval of commit times to its start. */
+    static final int SUSPECT_INTERVAL_CODE = 12;
+
     private final int code;
 
     Counter(int code) {

@@ -35,6 +35,21 @@ public final class MetadataBatch extends MetadataView {
         changes.put(RowCodec.encodeNumber(Table.COUNTERS.encodeKey(counter.getCode()), value));
     }
 
+    /** Records that commit times from {@code startMillis} on may be early. An interval that is already open covers them. */
+    public void openSuspectInterval(long startMillis) {
+        if (!hasOpenSuspectInterval()) {
+            changes.put(RowCodec.encodeNumber(encodeSuspectIntervalKey(OPEN_END_MILLIS), startMillis));
+        }
+    }
+
+    /** Records that all commits of the open suspect interval really happened at or before {@code endMillis}. */
+    public void closeSuspectInterval(long endMillis) {
+        // Taking the lowest start keeps starts in key order even if an earlier interval has a later end.
+        long startMillis = findSuspectStartMillis(endMillis).orElseThrow();
+        changes.put(RowCodec.encodeNumber(encodeSuspectIntervalKey(endMillis), startMillis));
+        changes.delete(encodeSuspectIntervalKey(OPEN_END_MILLIS));
+    }
+
     public void putAuditState(byte[] state) {
         changes.put(new Row(Table.AUDIT_STATE.encodeKey(), state.clone()));
     }

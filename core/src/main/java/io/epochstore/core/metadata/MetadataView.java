@@ -23,6 +23,9 @@ import java.util.stream.Stream;
  * bound them with {@code limit} or {@code takeWhile}. Batched lookups run in parallel and keep the order of their keys.
  */
 public sealed class MetadataView permits MetadataBatch {
+    /** The end of a suspect interval that is still open. */
+    static final long OPEN_END_MILLIS = Long.MAX_VALUE;
+
     private final TableView rows;
     private final RowCodec codec;
 
@@ -44,6 +47,34 @@ public sealed class MetadataView permits MetadataBatch {
         return rows.get(Table.COUNTERS.encodeKey(counter.getCode()))
                 .map(codec::decodeNumber)
                 .orElse(0L);
+    }
+
+    /**
+     * Returns a lower bound on the recorded time of all commits that really happened at or after {@code timeMillis}: the
+     * start of the suspect interval that contains {@code timeMillis}, or else {@code timeMillis} itself.
+     */
+    public long findMinCommitTimeMillis(long timeMillis) {
+        return Math.min(timeMillis, findSuspectStartMillis(timeMillis).orElse(timeMillis));
+    }
+
+    public boolean hasOpenSuspectInterval() {
+        return rows.get(encodeSuspectIntervalKey(OPEN_END_MILLIS)).isPresent();
+    }
+
+    /**
+     * Returns the lowest start of the suspect intervals that end at or after {@code minEndMillis}. Starts never decrease
+     * in key order, so one row decides.
+     */
+    OptionalLong findSuspectStartMillis(long minEndMillis) {
+        return rows.scan(
+                        encodeSuspectIntervalKey(Math.max(0, minEndMillis)),
+                        Table.COUNTERS.getEnd(Counter.SUSPECT_INTERVAL_CODE))
+                .mapToLong(codec::decodeNumber)
+                .findFirst();
+    }
+
+    static byte[] encodeSuspectIntervalKey(long endMillis) {
+        return Table.COUNTERS.encodeKey(Counter.SUSPECT_INTERVAL_CODE, endMillis);
     }
 
     /** Returns the audit's cursor and schedule, in the audit's own encoding. */

@@ -10,6 +10,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /**
  * Applies an epoch's commands strictly in arrival order. Confined to the epoch's executor.
@@ -31,24 +32,48 @@ public final class CommandProcessor {
 
     private long nextSerial = 1;
     private int runningLoadCount;
+    private boolean suspended;
     private boolean stopped;
 
     public CommandProcessor(
             EpochContext context,
             CommitSettings settings,
+            CommitClock commitClock,
             CommittedState state,
             MemoryAccount account,
             OwnershipConfirmer confirmer,
             CommitListener listener) {
         this.context = context;
         this.state = state;
-        this.log = new GroupCommit(context, settings, state, account, confirmer, listener);
+        this.log = new GroupCommit(context, settings, commitClock, state, account, confirmer, listener);
         this.machine = new StateMachine(log, context.store().containerId(), context.epoch(), settings.cachedRowCount());
     }
 
     /** Returns the lowest uncommitted log slot. Thread-safe. */
     public long getCommittedOffset() {
         return log.getCommittedOffset();
+    }
+
+    /**
+     * Applies no command until the blocking {@code recordStartTime} has returned in a task. Its argument is above every
+     * commit time of earlier epochs, and at most every commit time of this one. Call it before the first command.
+     */
+    public void suspendUntilRecorded(LongConsumer recordStartTime, Runnable onResumed) {
+        checkState(nextSerial == 1, "epoch %s already has %s commands", context.epoch(), nextSerial - 1);
+        suspended = true;
+        context.startTask(
+                "record-start-time",
+                () -> {
+                    long startMillis = state.read(Snapshot::loadCounters).lastCommitTimeMillis() + 1;
+                    recordStartTime.accept(startMillis);
+                    return startMillis;
+                },
+                startMillis -> {
+                    log.advanceCommitTime(startMillis);
+                    suspended = false;
+                    onResumed.run();
+                    processQueue();
+                });
     }
 
     /** Queues an admitted command. Call {@link #processQueue()} after the last of a series. */
@@ -74,7 +99,7 @@ public final class CommandProcessor {
             log.writeIfDue();
         }
         long endSerial = blockedSerials.isEmpty() ? nextSerial : blockedSerials.first();
-        for (long serial = nextSerial - queue.size(); serial < endSerial && log.hasRoom(); serial++) {
+        for (long serial = nextSerial - queue.size(); !suspended && serial < endSerial && log.hasRoom(); serial++) {
             log.applyCommand(queue.removeFirst(), serial, machine);
         }
         log.writeIfDue();

@@ -63,13 +63,13 @@ final class GroupCommit implements LogWriter.Listener {
     GroupCommit(
             EpochContext context,
             CommitSettings settings,
+            CommitClock commitClock,
             CommittedState state,
             MemoryAccount account,
             OwnershipConfirmer confirmer,
             CommitListener listener) {
         this.context = context;
-        this.commitClock =
-                new CommitClock(context.store().objects(), context.environment().clock());
+        this.commitClock = commitClock;
         this.settings = settings;
         this.state = state;
         this.account = account;

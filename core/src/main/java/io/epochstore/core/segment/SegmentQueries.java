@@ -97,10 +97,11 @@ public final class SegmentQueries {
         return readLinearizably(snapshot -> {
             SegmentState segment = snapshot.requireSegment(segmentId, scope);
             long startOffset = segment.getStartOffset();
+            long minCommitMillis = snapshot.tables().findMinCommitTimeMillis(timeMillis);
             return snapshot.tables()
-                    .findOffsetByTime(segmentId, startOffset, timeMillis)
+                    .findOffsetByTime(segmentId, startOffset, minCommitMillis)
                     .orElseGet(() -> snapshot.findSections(segmentId).stream()
-                            .filter(section -> section.getCommitTimeMillis() >= timeMillis
+                            .filter(section -> section.getCommitTimeMillis() >= minCommitMillis
                                     && section.operations().getEndOffset() > startOffset)
                             .mapToLong(section ->
                                     Math.max(startOffset, section.operations().startOffset()))

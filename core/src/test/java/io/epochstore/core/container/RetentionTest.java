@@ -99,6 +99,47 @@ class RetentionTest {
     }
 
     @Test
+    void epochStartedWhileTheStoreClockIsBehindAgesItsAppendsFromTheCorrection() {
+        for (boolean takesOver : List.of(false, true)) {
+            runScenario(cluster -> {
+                Writer writer = createSegment(cluster, cluster.openContainer("a"), new RetentionPolicy(300_000, 0));
+                cluster.sleepMillis(600_000);
+                cluster.store.setClockSkew(Duration.ofDays(-1));
+                Container container = cluster.openContainer("b");
+                long appendMillis = cluster.simulation.getTimeMillis();
+                cluster.append(container, writer.newAppend(1, "data"));
+
+                cluster.store.setClockSkew(Duration.ZERO);
+                Container owner = takesOver ? cluster.openContainer("c") : container;
+                cluster.sleepMillis(295_000);
+                assertThat(getStartOffset(cluster, owner, writer)).isZero();
+                assertThat(cluster.await(owner.findOffset(writer.segmentId(), appendMillis)))
+                        .isZero();
+                assertThat(cluster.await(owner.findOffset(writer.segmentId(), appendMillis + 30_000)))
+                        .isEqualTo(4);
+
+                cluster.sleepMillis(35_000);
+                assertThat(getStartOffset(cluster, owner, writer)).isEqualTo(4);
+            });
+        }
+    }
+
+    @Test
+    void epochStartedWithToleratedSkewExpiresNothingEarly() {
+        runScenario(cluster -> {
+            cluster.store.setClockSkew(Duration.ofSeconds(-25));
+            Container container = cluster.openContainer("a");
+            Writer writer = createSegment(cluster, container, new RetentionPolicy(300_000, 0));
+            cluster.append(container, writer.newAppend(1, "data"));
+
+            cluster.store.setClockSkew(Duration.ZERO);
+            cluster.sleepMillis(295_000);
+
+            assertThat(getStartOffset(cluster, container, writer)).isZero();
+        });
+    }
+
+    @Test
     void operatorPausesAndResumesRetention() {
         runScenario(cluster -> {
             Container container = cluster.openContainer("a");

@@ -21,7 +21,6 @@ import java.util.stream.LongStream;
 final class AcknowledgedAppendsAreDurable implements Invariant {
     @Override
     public void checkHistory(History history) {
-        var commitTimes = new CommitTimes(history);
         for (History segment : history.splitBySegment()) {
             NavigableMap<Long, Acknowledged> appends = segment.indexAppendsByOffset();
             segment.getEvents(Delivered.class).forEach(delivery -> checkBytes(delivery, appends));
@@ -31,7 +30,7 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
                     require(!append.span().precedes(observed.span()), "%s lacks %s", observed, append);
                 }
             }
-            checkTruncation(segment, appends.values(), commitTimes);
+            checkTruncation(segment, appends.values());
             List<DeleteRequested> deletes = segment.getEvents(DeleteRequested.class);
             for (Absent absent : segment.getEvents(Absent.class)) {
                 require(
@@ -64,7 +63,7 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
         }
     }
 
-    private void checkTruncation(History segment, Collection<Acknowledged> appends, CommitTimes commitTimes) {
+    private void checkTruncation(History segment, Collection<Acknowledged> appends) {
         List<TruncateRequested> truncations = segment.getEvents(TruncateRequested.class);
         List<RetentionRequested> policies = segment.getEvents(RetentionRequested.class);
         List<RetentionSet> responses = segment.getEvents(RetentionSet.class);
@@ -78,7 +77,7 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
                             policies.stream()
                                     .filter(request -> request.tick() < span.endTick())
                                     .mapToLong(request -> Math.min(
-                                            computeRetentionLimit(request.policy(), appends, commitTimes, observed),
+                                            computeRetentionLimit(request.policy(), appends, observed),
                                             findOffsetAtReplacement(request, responses))))
                     .reduce(0, Math::max);
             require(observed.info().startOffset() <= limit, "%s is truncated beyond offset %s", observed, limit);
@@ -97,11 +96,11 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
 
     /** Returns the highest start offset that {@code policy} permits in {@code observed}. */
     private static long computeRetentionLimit(
-            RetentionPolicy policy, Collection<Acknowledged> appends, CommitTimes commitTimes, Observed observed) {
+            RetentionPolicy policy, Collection<Acknowledged> appends, Observed observed) {
         long length = observed.info().length();
         long cutoffMillis = observed.span().endMillis() - policy.maxAgeMillis();
         long firstUnexpiredOffset = appends.stream()
-                .filter(append -> commitTimes.getMinCommitMillis(append) > cutoffMillis)
+                .filter(append -> append.payload().createMillis() > cutoffMillis)
                 .mapToLong(Acknowledged::offset)
                 .findFirst()
                 .orElse(length);

@@ -1,11 +1,8 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.simulation.History.StoreClockBehind;
 import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Steps the clocks of the store or of the nodes. Both are never wrong together, which nothing could detect. */
 final class ClockFaults {
@@ -14,10 +11,6 @@ final class ClockFaults {
             List.of(Duration.ZERO, Duration.ofSeconds(20), Duration.ofHours(1), Duration.ofHours(300));
 
     private final RunContext run;
-    private List<StoreClockBehind> openIntervals = List.of();
-
-    /** By container, the highest epoch that may have started while the store's clock was behind. */
-    private final Map<Integer, Long> affectedEpochs = new HashMap<>();
 
     ClockFaults(RunContext run) {
         this.run = run;
@@ -28,9 +21,9 @@ final class ClockFaults {
         Duration skew = choices.drawElement(SKEWS).multipliedBy(choices.drawOneIn(2) ? 1 : -1);
         if (choices.drawOneIn(2)) {
             correctClocks();
-            setStoreSkew(skew);
+            run.store().setClockSkew(skew);
         } else {
-            setStoreSkew(Duration.ZERO);
+            run.store().setClockSkew(Duration.ZERO);
             choices.drawElement(run.cluster().getNodes()).process().setClockSkew(skew);
         }
     }
@@ -42,31 +35,7 @@ final class ClockFaults {
                             instance.container().getStatus().backlog().gc().retentionPaused(),
                             RarePath.RETENTION_PAUSED_BY_CLOCK_SKEW);
         }
-        setStoreSkew(Duration.ZERO);
+        run.store().setClockSkew(Duration.ZERO);
         run.cluster().getNodes().forEach(node -> node.process().setClockSkew(Duration.ZERO));
-    }
-
-    private void setStoreSkew(Duration skew) {
-        long nowMillis = run.simulation().getTimeMillis();
-        for (StoreClockBehind interval : openIntervals) {
-            run.history()
-                    .addEvent(new StoreClockBehind(
-                            interval.containerId(), interval.unaffectedEpoch(), interval.startMillis(), nowMillis));
-            long latestEpoch = run.cluster().getLatestEpoch(interval.containerId());
-            if (latestEpoch > interval.unaffectedEpoch()) {
-                affectedEpochs.put(interval.containerId(), latestEpoch);
-            }
-        }
-        run.store().setClockSkew(skew);
-        openIntervals = skew.isNegative()
-                ? run.cluster().getContainerIds().stream()
-                        .map(id -> new StoreClockBehind(id, findUnaffectedEpoch(id), nowMillis, Long.MAX_VALUE))
-                        .toList()
-                : List.of();
-    }
-
-    private long findUnaffectedEpoch(int containerId) {
-        long epoch = run.cluster().getHighestStartedEpoch(containerId);
-        return epoch > affectedEpochs.getOrDefault(containerId, 0L) ? epoch : epoch - 1;
     }
 }

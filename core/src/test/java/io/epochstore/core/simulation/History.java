@@ -92,8 +92,8 @@ final class History {
     record WriterExpired(WriterKey writer, long openMillis, long cutoffMillis, long laterStartOffset)
             implements Event {}
 
-    /** An interval in which the store's clock was behind. Epochs after {@code unaffectedEpoch} may have followed it. */
-    record StoreClockBehind(int containerId, long unaffectedEpoch, long startMillis, long endMillis) implements Event {}
+    /** A duplicate of a writer's latest open, first sent at {@code openMillis}, was refused. Only an expiry explains it. */
+    record OpenTokenLost(WriterKey writer, long openMillis, long cutoffMillis) implements Event {}
 
     /** An epoch record was created while slot {@code key} of the previous epoch did not hold what the record implies. */
     record ClaimedWithoutFence(String key) implements Event {}

@@ -1,19 +1,18 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.simulation.History.Acknowledged;
+import io.epochstore.core.simulation.History.OpenTokenLost;
 import io.epochstore.core.simulation.History.WriterExpired;
 
 /** A writer's row expires only after the idle timeout, and only when a retry can duplicate no retained append. */
 final class OnlyIdleWritersExpire implements Invariant {
     @Override
     public void checkHistory(History history) {
-        var commitTimes = new CommitTimes(history);
+        for (OpenTokenLost loss : history.getEvents(OpenTokenLost.class)) {
+            require(loss.openMillis() <= loss.cutoffMillis(), "%s precedes the idle timeout", loss);
+        }
         for (WriterExpired expiry : history.getEvents(WriterExpired.class)) {
-            require(
-                    expiry.openMillis() <= expiry.cutoffMillis()
-                            || !commitTimes.intervals().isEmpty(),
-                    "%s precedes the idle timeout",
-                    expiry);
+            require(expiry.openMillis() <= expiry.cutoffMillis(), "%s precedes the idle timeout", expiry);
             for (Acknowledged append : history.getEvents(Acknowledged.class)) {
                 if (append.payload().writer().equals(expiry.writer())) {
                     require(
@@ -22,7 +21,7 @@ final class OnlyIdleWritersExpire implements Invariant {
                             expiry,
                             append);
                     require(
-                            commitTimes.getMinCommitMillis(append) <= expiry.cutoffMillis(),
+                            append.payload().createMillis() <= expiry.cutoffMillis(),
                             "%s although %s is recent",
                             expiry,
                             append);

@@ -24,7 +24,6 @@ final class ReadsAreContiguous implements Invariant {
                     "a reader skipped or repeated bytes: %s",
                     position);
         }
-        var commitTimes = new CommitTimes(history);
         for (History segment : history.splitBySegment()) {
             NavigableMap<Long, Acknowledged> appends = segment.indexAppendsByOffset();
             for (Acknowledged append : segment.getEvents(Acknowledged.class)) {
@@ -49,7 +48,7 @@ final class ReadsAreContiguous implements Invariant {
                         observed,
                         endOffset);
             }
-            segment.getEvents(OffsetFound.class).forEach(lookup -> checkLookup(lookup, appends, commitTimes));
+            segment.getEvents(OffsetFound.class).forEach(lookup -> checkLookup(lookup, appends));
         }
     }
 
@@ -83,10 +82,10 @@ final class ReadsAreContiguous implements Invariant {
         return endOffset;
     }
 
-    private void checkLookup(OffsetFound lookup, NavigableMap<Long, Acknowledged> appends, CommitTimes commitTimes) {
+    private void checkLookup(OffsetFound lookup, NavigableMap<Long, Acknowledged> appends) {
         if (lookup.offset() > lookup.laterStartOffset()) {
             for (Acknowledged append : appends.headMap(lookup.offset()).values()) {
-                require(commitTimes.getMinCommitMillis(append) < lookup.timeMillis(), "%s skips %s", lookup, append);
+                require(append.payload().createMillis() < lookup.timeMillis(), "%s skips %s", lookup, append);
             }
         }
     }

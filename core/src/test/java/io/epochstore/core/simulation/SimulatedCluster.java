@@ -126,13 +126,6 @@ final class SimulatedCluster {
         return latestEpochs[containerId];
     }
 
-    /** Returns the highest epoch that an instance has begun to serve. */
-    long getHighestStartedEpoch(int containerId) {
-        return streamNewestFirst(containerId)
-                .mapToLong(instance -> instance.container().getStatus().epoch())
-                .reduce(0, Math::max);
-    }
-
     private Stream<Instance> streamNewestFirst(int containerId) {
         return instances.reversed().stream().filter(instance -> instance.containerId() == containerId);
     }

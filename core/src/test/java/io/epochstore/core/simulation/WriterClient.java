@@ -12,6 +12,7 @@ import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.simulation.History.Abandoned;
 import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Acknowledged;
+import io.epochstore.core.simulation.History.OpenTokenLost;
 import io.epochstore.core.simulation.History.Payload;
 import io.epochstore.core.simulation.History.WriterExpired;
 import io.epochstore.runtime.Scheduler;
@@ -48,6 +49,7 @@ final class WriterClient {
     private OptionalLong generation = OptionalLong.empty();
     private long lastGeneration;
     private long openToken;
+    private long openTokenMillis;
     private long acknowledgedSequence;
     private long lastEndOffset;
     private boolean writable = true;
@@ -86,8 +88,11 @@ final class WriterClient {
         generation = OptionalLong.empty();
         long minSequence = acknowledgedSequence;
         var opening = new WriterOpening(key, conditional ? OptionalLong.of(lastGeneration) : OptionalLong.empty());
-        openToken = conditional ? lastGeneration + 1 : 0;
-        long sentToken = openToken;
+        long sentToken = conditional ? lastGeneration + 1 : 0;
+        if (sentToken != openToken) {
+            openToken = sentToken;
+            openTokenMillis = simulation.getTimeMillis();
+        }
         var response = router.sendRequest(containerId, "open-writer", context -> {
             Outcome<OpenedWriter> outcome = context.callContainer(
                             container -> container.openWritersConditionally(List.of(opening), sentToken))
@@ -96,6 +101,11 @@ final class WriterClient {
                     || (outcome instanceof Outcome.Success<OpenedWriter>(OpenedWriter opened)
                             && opened.lastSequence() < minSequence)) {
                 recordExpiry(context);
+            } else if (sentToken == openToken
+                    && outcome instanceof Outcome.Failure<OpenedWriter> failure
+                    && failure.code() == ErrorCode.VERSION_MISMATCH) {
+                history.addEvent(
+                        new OpenTokenLost(key, openTokenMillis, simulation.getTimeMillis() - idleTimeout.toMillis()));
             }
             return outcome;
         });

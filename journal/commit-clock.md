@@ -1,0 +1,29 @@
+# Commit times under a wrong clock
+
+## Problem
+
+An epoch that started while the store's clock was behind backdated its commits. Once the clock was corrected, age retention
+and writer expiry acted early, and lookups by time skipped appends. The simulation exempted those appends from its checks.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+|---|---|
+| Always use the later clock | Commit times never decrease, so one node that is years ahead stops retention for years. |
+| Refuse appends while the clocks differ | One wrong clock becomes an outage. |
+| One suspect interval, extended by each incident | Two incidents a year apart make the year between them suspect, and recurring ones stop retention. |
+| An interval for every skew | A node that is always 5 s ahead never closes it, and no error is logged. |
+| The later clock up to 30 s of skew, and one row for each interval above that | Chosen. A commit time is at most 30 s late, and an owner keeps an interval open only while it reports retention as paused. |
+
+Rows are keyed by the interval's end, so one seek finds the interval of a time. They are never removed; there is at most one
+for each epoch. An owner whose clocks agree makes no additional write or wait before its first commit.
+
+Closing an interval also anchors `CommitClock`. Otherwise an owner that commits nothing while the clocks agree would follow
+the store's next backward step, outside any interval.
+
+## Evidence
+
+Without the exemption, seeds 1 to 400 pass, and the mutant `skip-suspect-interval` fails at seed 2. The golden files and the
+fixture bucket are unchanged.
