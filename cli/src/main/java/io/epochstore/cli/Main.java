@@ -1,6 +1,7 @@
 package io.epochstore.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.epochstore.cli.bench.BenchCommand;
 import io.epochstore.cli.bench.DemoCommand;
@@ -12,6 +13,7 @@ import io.epochstore.cli.store.ExportCommand;
 import io.epochstore.cli.store.FsckCommand;
 import io.epochstore.cli.store.InspectCommand;
 import java.io.PrintWriter;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -23,8 +25,9 @@ import picocli.CommandLine.ScopeType;
         version = "epochstore 0.1.0",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             FormatCommand.class,
             NodeCommand.class,
             ZooKeeperCommand.class,
@@ -40,18 +43,34 @@ import picocli.CommandLine.ScopeType;
             ClusterCommands.class,
             GcCommands.class,
             CommandLine.HelpCommand.class,
-            EmulatorCommand.class,
-        })
-public final class Main {
+            EmulatorCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(selectCommands(arguments)).execute(arguments));
     }
 
     /** Returns the parser of all commands. */
     public static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+        return createCommandLine(COMMANDS);
+    }
+
+    /** Returns only the named command, if there is one. Building every command's parser would dominate start-up. */
+    private static List<Class<?>> selectCommands(String[] arguments) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> arguments.length > 0
+                        && requireNonNull(command.getAnnotation(Command.class))
+                                .name()
+                                .equals(arguments[0]))
+                .toList();
+        return named.isEmpty() || named.contains(CommandLine.HelpCommand.class) ? COMMANDS : named;
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> commands) {
+        var commandLine = new CommandLine(new Main());
+        commands.forEach(commandLine::addSubcommand);
+        return commandLine
                 .setExecutionExceptionHandler(new ErrorReporter())
                 .setParameterExceptionHandler(new ErrorReporter())
                 // Segment names and JSON are UTF-8 in every locale.
