@@ -27,7 +27,7 @@ All other runs were valid, with 0 violations and an `ackP99Ms` of 255 to 266.
 - **Threads.** A lightly loaded thread sleeps between small tasks, and each wake-up costs far more than its task would in a loop;
   cold processor caches are the suspected cause. Fixed counts of one would cap a busy node, and a table merge would hold the only
   carrier during a takeover. So the counts stay, and the store's transport fills one event loop before it uses the next. That
-  change has no comparison of its own; the row for one store loop is its upper bound. Containers cannot change loops, so
+  change has no comparison of its own (one local run gave 115.3); the row for one store loop is its upper bound. Containers cannot change loops, so
   `--event-loops 1` remains the operator's choice.
 - **Signer.** The SDK's signer took 1.2 s of 45.8 s in the first profile. In a later one, ours took under 0.2 s.
 - **Checksums.** A chunk's PUT checksum is combined from its block checksums, which saves one of two passes over memory.

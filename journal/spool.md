@@ -20,5 +20,5 @@ Packs stay, and the next commit removed the prototype.
   for a disk and a refill. With TLS the gain should be larger; that was not measured.
 - Chunks of 1 MB gain 7%, but use up the budget of 2,500 PUTs per GB. They also stay small for the whole retention period, which
   multiplies table rows and the GETs of a replay.
-- The last row changed neither the bytes written nor the RSS, so its checkpoints evidently did not grow. It is no evidence about
-  larger buffers.
+- The last row is no evidence about larger buffers: it changed neither the bytes written nor the RSS. The script raised the append
+  budget through an environment variable, which the harness removes, so memory pressure presumably kept the checkpoints small.
