@@ -48,6 +48,7 @@ rows do not carry their chunk.
 The test that deletes 100,000 one-byte chunks first ran `fsck` halfway through, and did not finish in five minutes. Without
 that step its class takes 14 s. The likely cause, not profiled: `findExtent` crosses all tombstones within 2^31 bytes, so
 classifying each marked chunk is quadratic. That range holds 34 full chunks, so only very small chunks are affected.
+[operator-tools.md](operator-tools.md) has the fix.
 
 ## What found nothing
 
