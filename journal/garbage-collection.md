@@ -9,6 +9,24 @@ One run of `bench workloads/purge.json --set rateMBps=20` at 079390f collected 3
 crash, with a maximum garbage age of 33.6 s and no leaked or missing object. The machine was overloaded and the run was
 flagged invalid, so the rate is only indicative. It gave no reason to add parallel deletes.
 
+## Backing off before appends suffer
+
+**Problem.** The collector backed off only after its own failures. That looked sufficient while the emulator's throttle
+counted a DELETE of 1,000 keys as one request. If each key counts, the store accepts the DELETE and throttles the log
+PUTs after it, and the collector's backoff resets at each success. This is a model; it was not measured on S3.
+
+`DeletionPacer` reacts to any throttled request of the node, and makes requests smaller as well as rarer. Both versions
+ran at the same time on each seed, with the throttled workload of [performance.md](../docs/performance.md#collection):
+
+| Version | Append p50, seeds 1 to 3 | Append p99 | Chunks a second |
+|---|---|---|---|
+| Backoff on own failures (e5e6a23) | 457, 301, 337 ms | 16,892, 9,519, 10,060 ms | 2,445, 2,518, 2,364 |
+| **Pacer (552700d)** | 121, 126, 127 ms | 330, 296, 371 ms | 1,397, 1,393, 1,464 |
+
+Other commits lie between the two. In `PurgeTest`, disabling only the pacer raises the appends slower than 300 ms from
+2 to 50 of 500. The cost is about 40% of the deletion rate under throttling, and any isolated 503 also slows deletion
+for up to 40 s. Without throttling, the purge runs at 31,531 chunks a second.
+
 ## Recording a deletion creates garbage
 
 Removing garbage rows writes a table chunk, which a merge later turns into garbage. If that mark were a row too, an idle
