@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Appends an input stream to a segment, with memory bounded by the client's append buffer. For one use. */
@@ -25,7 +26,7 @@ final class InputAppender {
     private final @Nullable Long expectedOffset;
     private final Queue<SubmittedAppend> pending = new ArrayDeque<>();
     private long submittedBytes;
-    private long acknowledgedBytes;
+    private final AtomicLong acknowledgedBytes = new AtomicLong();
     private @Nullable Long firstOffset;
 
     /** If {@code expectedOffset} is set, the input must be stored contiguously from that offset. */
@@ -58,6 +59,11 @@ final class InputAppender {
         return awaitSummary();
     }
 
+    /** Thread-safe. */
+    String formatProgress() {
+        return acknowledgedBytes + " bytes acknowledged";
+    }
+
     private void submitAppend(ByteString payload) {
         pending.add(new SubmittedAppend(
                 payload.size(),
@@ -71,7 +77,7 @@ final class InputAppender {
         while (!pending.isEmpty()) {
             awaitOldest();
         }
-        return new Summary(firstOffset, acknowledgedBytes);
+        return new Summary(firstOffset, acknowledgedBytes.get());
     }
 
     private void awaitOldest() throws IOException {
@@ -79,7 +85,7 @@ final class InputAppender {
         try {
             firstOffset = Objects.requireNonNullElse(
                     firstOffset, append.result().join().offset());
-            acknowledgedBytes += append.sizeBytes();
+            acknowledgedBytes.addAndGet(append.sizeBytes());
         } catch (CompletionException failure) {
             Throwable cause = requireNonNull(failure.getCause());
             throw new IOException(

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import io.epochstore.cli.config.Quantities;
 import io.epochstore.cli.config.SegmentName;
+import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.cli.output.StandardOutput;
 import io.epochstore.cli.store.ChunksCommand;
@@ -20,12 +21,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The {@code segment} subcommands. */
 @Command(name = "segment", description = "Create, write, read and delete segments.", subcommands = ChunksCommand.class)
 public final class SegmentCommands {
+    @Spec
+    private CommandSpec command;
+
     @Command(name = "create", description = "Create an empty segment. It keeps all its bytes unless a limit is given.")
     void createSegment(
             @Mixin SegmentName name,
@@ -69,7 +75,10 @@ public final class SegmentCommands {
                 EpochstoreClient client = connection.connectClient()) {
             var appender = new InputAppender(
                     client.openWriter(name.getInfo(client).segmentId()).join(), expectedOffset);
-            InputAppender.Summary summary = atomic ? appender.appendAtomically(input) : appender.appendStream(input);
+            InputAppender.Summary summary;
+            try (var _ = new ProgressReporter(command, appender::formatProgress)) {
+                summary = atomic ? appender.appendAtomically(input) : appender.appendStream(input);
+            }
             printer.printResult(
                     summary,
                     "Appended %s bytes%s"
