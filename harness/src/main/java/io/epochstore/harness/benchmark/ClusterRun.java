@@ -133,6 +133,10 @@ final class ClusterRun implements AutoCloseable {
                 .map(fault -> window.resolveTime(fault.atSeconds()))
                 .toList());
         for (long micros = window.startMicros(); micros <= window.endMicros(); micros += SAMPLE_INTERVAL_MICROS) {
+            // Polling many emulators can take longer than the interval. A backlog of samples would delay settling.
+            if (RunClock.readMicros() > micros + SAMPLE_INTERVAL_MICROS) {
+                continue;
+            }
             RunClock.sleepUntil(micros);
             long deletedCount = emulators.isEmpty() ? monitor.countCollectedChunks() : emulators.countDeletedObjects();
             meter.addSample(RunClock.readMicros(), monitor.getContainerReports(), deletedCount);

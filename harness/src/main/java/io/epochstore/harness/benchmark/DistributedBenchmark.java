@@ -79,11 +79,19 @@ public final class DistributedBenchmark {
             schedule.workload().checkEmulatorUnneeded();
         }
         checkNotStarted(schedule.computeWarmup(), "choose a later start time");
-        try (Emulators emulators = new Emulators(emulatorEndpoints);
-                ClusterRun run = new ClusterRun(schedule.workload(), endpoint, emulators, Optional.empty(), listener)) {
+        try (Emulators emulators = new Emulators(emulatorEndpoints)) {
+            // Generators can read history before this process has seen every container serve.
             if (schedule.workload().historyChunksPerContainer() > 0) {
                 emulators.loadVirtualObjects();
             }
+            return observeCluster(schedule, emulators);
+        }
+    }
+
+    private ClusterResult observeCluster(Schedule schedule, Emulators emulators)
+            throws InterruptedException, ExecutionException {
+        try (ClusterRun run = new ClusterRun(schedule.workload(), endpoint, emulators, Optional.empty(), listener)) {
+            checkNotStarted(schedule.computeWarmup(), "leave more time to start the nodes and load the history");
             listener.onPhase(Phase.WARMUP);
             awaitDrain(schedule.computeWarmup());
             run.settleWarmup();
