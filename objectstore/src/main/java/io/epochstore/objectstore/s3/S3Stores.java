@@ -16,7 +16,7 @@ import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
  * The connections to a cluster's buckets. Thread-safe.
  *
  * <p>The stores make a single attempt for each call. Credentials come from the AWS SDK's default provider chain, which
- * also refreshes them.
+ * also refreshes them, or else from {@link LoopbackCredentials}.
  */
 public final class S3Stores implements AutoCloseable {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
@@ -36,7 +36,9 @@ public final class S3Stores implements AutoCloseable {
                     BucketEndpoint endpoint = BucketEndpoint.resolve(uri);
                     var transport =
                             new HttpTransport(endpoint.url(), STALL_TIMEOUT, environment, eventLoops, allocator);
-                    var signer = new RequestSigner(endpoint, credentials);
+                    var signer = new RequestSigner(
+                            endpoint,
+                            LoopbackCredentials.isLoopback(endpoint.url()) ? new LoopbackCredentials() : credentials);
                     return new S3ObjectStore(uri, endpoint.url(), signer, transport, environment.clock(), clientName);
                 })
                 .toList();
