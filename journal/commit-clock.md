@@ -27,3 +27,7 @@ the store's next backward step, outside any interval.
 
 Without the exemption, seeds 1 to 400 pass, and the mutant `skip-suspect-interval` fails at seed 2. The golden files and the
 fixture bucket are unchanged.
+
+Seed 1,177 then failed: a lookup skipped an append that was created in the same millisecond. `CommitClock` rounded both its
+anchor and the elapsed time down, so their sum could be 1 ms early. It now rounds the elapsed time up, `CommitClockTest`
+covers that, and seeds 1 to 2,400 pass.

@@ -80,3 +80,13 @@ pass, but the backlog still took 279 simulated seconds to drain, so that change 
 
 The first version of the mutant `audit-own-seal` also marked the owner's record in flight, and was caught for that. It now
 marks only seals.
+
+### Review of the corrections to the new checks
+
+A third engineer, who had written none of the three, reviewed them.
+
+| Correction | As strict as before? | Change |
+|---|---|---|
+| The clock exemption lasts for the epoch | No. It excused early deletion, and any backward step disabled the check of a writer's open time for the whole run. | The [product is fixed](commit-clock.md), and the exemption is removed. |
+| A fenced append of a replaced generation is no expiry | Yes. It applies only after the writer began another open, whose result is checked. | None |
+| A refused duplicate of an open is no expiry | No. It excused every loss of an open token: the mutant `append-drops-open-token` survived 400 seeds. | The open must be older than the idle timeout. The mutant now fails at seed 16. |

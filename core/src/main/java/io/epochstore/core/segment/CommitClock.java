@@ -1,5 +1,7 @@
 package io.epochstore.core.segment;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Clock;
 import java.time.Duration;
@@ -59,9 +61,9 @@ public final class CommitClock {
         long nowNanos = clock.nanoTime();
         long nodeMillis = clock.currentTimeMillis();
         long storeMillis = store.estimateTimeMillis().orElse(nodeMillis);
-        long minMillis = Math.min(
-                nodeMillis,
-                anchorMillis + Duration.ofNanos(nowNanos - anchorNanos).toMillis());
+        // anchorMillis is rounded down, so rounding this down too could make the sum 1 ms early.
+        long elapsedMillis = Math.ceilDiv(nowNanos - anchorNanos, MILLISECONDS.toNanos(1));
+        long minMillis = Math.min(nodeMillis, anchorMillis + elapsedMillis);
         if (storeMillis < minMillis) {
             return minMillis;
         }
