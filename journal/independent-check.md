@@ -42,10 +42,10 @@ local cluster with a restart; they have not been run across machines.
 **Every node exited during a store outage (fixed).** At 25 MB/s each, both nodes died with `OutOfMemoryError: Java heap space`.
 An append that waited for a log slot kept its gRPC request, which is on the heap. The append budget is 704 MiB, and the heap
 512 MiB. A request also carries appends of several containers, so a small waiting slice kept bytes that no budget counted;
-a smaller budget would not have fixed that. An append that must wait is now copied to its own direct buffer. The simulator has
-no heap limit, so its outage test passed; `waitingAppendsReleaseTheirRequests` now covers the four kinds of wait.
+a smaller budget would not have fixed that. An append that must wait was then copied to its own direct buffer. The simulator has
+no heap limit, so its outage test passed. The last section describes the test that covers it now.
 
-**Resident memory exceeds 2,048 MB after an outage (open).** It reached 2,334 MB. The JVM's heap and direct memory limits
+**Resident memory exceeds 2,048 MB after an outage (reduced since; see the last section).** It reached 2,334 MB. The JVM's heap and direct memory limits
 leave 35 MB for everything else.
 
 **Unexplained.** With seeds 1 and 4, ZooKeeper was up for 3 to 4 s between two outages, and a container without an owner was
@@ -60,3 +60,21 @@ not taken over in that interval. Each was served within 6 s of ZooKeeper's next 
   acknowledged anything. It is now denied ZooKeeper, its peers and the epoch records for 10 s, and the mutant fails.
 - The first overload run calibrated a cold JVM at 198 MB/s, which then served 367 MB/s. A warm-up narrowed that to 323 and
   447 MB/s. The client buffers were full in both runs, so the node was saturated.
+
+## Repetition after the last fixes
+
+Commit fcf5d9d, with unused seeds and all four runs in parallel on 32 shared cores. The engineer who ran them wrote the
+[suspect intervals](commit-clock.md), and no other part of the product or the verifier. The verifier injects no clock faults.
+
+| Run | History entries | Faults | Longest call | Violations |
+|---|---|---|---|---|
+| `faults`, seed 101, 120 s, 12 segments | 180,524 | 68 | 11.5 s | 0 |
+| Seed 102 | 172,915 | 68 | 8.6 s | 0 |
+| Seed 103 | 151,065 | 61 | 11.0 s | 0 |
+
+`outage --seconds 60` passed. Its backlog of 2,799 MB drained in 10.0 s. Peak RSS was 2,017 MB, only 31 MB below the target.
+
+**A removed test had no replacement.** Commit 45c6cf3 moved the copy of waiting payloads into `AppendCall`, and removed
+`waitingAppendsReleaseTheirRequests`. Its own tests covered only the parser. `WaitingAppendMemoryTest` now measures a node's
+buffers while an append waits for a log slot. The copy no longer depends on the kind of wait, so one kind is enough. The test
+fails if the copy is on the heap, or if its buffer is as large as the whole request.

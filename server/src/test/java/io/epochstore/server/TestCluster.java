@@ -46,6 +46,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -65,6 +66,8 @@ final class TestCluster implements AutoCloseable {
     private final int eventLoopCount;
     private final EpochstoreClient client;
     private final TestEnsemble zooKeeper;
+    private final ByteBufAllocator allocator;
+    private volatile Consumer<String> createInterceptor = _ -> {};
 
     record Size(int nodeCount, int containerCount, int zooKeeperCount, int eventLoopCount) {}
 
@@ -73,6 +76,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(Path directory, Size size) throws IOException {
+        this(directory, size, ByteBufAllocator.DEFAULT);
+    }
+
+    TestCluster(Path directory, Size size, ByteBufAllocator allocator) throws IOException {
+        this.allocator = allocator;
         int nodeCount = size.nodeCount();
         this.clusterRecord = ClusterRecord.format(List.of(store), List.of("test"), size.containerCount(), new Random());
         this.eventLoopCount = size.eventLoopCount();
@@ -140,7 +148,7 @@ final class TestCluster implements AutoCloseable {
                 ZooKeeperSecurity.NONE,
                 ListenerLimits.DEFAULT,
                 ContainerConfig.DEFAULT);
-        nodes.put(nodeId, Node.start(config, clusterRecord, List.of(new NodeStore(nodeId)), ByteBufAllocator.DEFAULT));
+        nodes.put(nodeId, Node.start(config, clusterRecord, List.of(new NodeStore(nodeId)), allocator));
     }
 
     void isolateFromStore(String nodeId) {
@@ -149,6 +157,11 @@ final class TestCluster implements AutoCloseable {
 
     void failCreates(String nodeId) {
         nodesWithoutCreates.add(nodeId);
+    }
+
+    /** Calls {@code interceptor}, which may block, with the key of each create before it executes. */
+    void interceptCreates(Consumer<String> interceptor) {
+        createInterceptor = interceptor;
     }
 
     void rejectNextReads(String key, int readCount) {
@@ -184,6 +197,7 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public CreateResult create(String key, ByteBuf content) {
+            createInterceptor.accept(key);
             if (nodesWithoutCreates.contains(nodeId)) {
                 throw new ObjectStoreException(
                         ObjectStoreException.Kind.TRANSIENT, "the create of " + key + " timed out");
