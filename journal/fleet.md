@@ -46,6 +46,6 @@ pre-touched, and another cluster's read-back on the same network. A regression i
 Both are fixed, but the fixes have not run on a fleet.
 
 - The controller took every garbage sample, however late. Polling 26 emulators took longer than the 250 ms interval, and settling
-  began over four minutes late. Retention continued meanwhile, so the read-back covered mostly long-retention segments.
+  began 3.5 minutes late. Retention continued meanwhile, so the read-back covered mostly long-retention segments.
 - The controller loaded history into the emulators only after all nodes had joined. Generators that read it earlier reported
   missing objects, and that run was discarded.
