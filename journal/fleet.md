@@ -26,8 +26,8 @@ pre-touched, and another cluster's read-back on the same network. A regression i
 
 - **Congestion causes repeated failovers.** Nodes whose processes were running left the live set and returned: up to eight
   departures for one node in the reported run, where 211 handoffs also timed out. Clients resend after each move. In the last
-  run, generators sent 92 MB/s each for 62 MB/s offered, and throughput kept falling. The log does not give the reason for a
-  departure, so we could not tell the 2 s heartbeat timeout from the 2.2 s store timeout. Log it first; then try a
+  run, generators sent 92 MB/s each for 62 MB/s offered, and throughput kept falling. The log did not give the reason for a
+  departure, so we could not tell the 2 s heartbeat timeout from the 2.2 s store timeout. The controller now logs it. Next, try a
   cluster-wide limit on failovers of nodes that still hold a ZooKeeper session.
 - **RSS exceeds 2,048 MB** under backlog.
 - **One slow bucket can delay every container,** because each log is striped over all buckets and commits in order. When median
@@ -49,3 +49,8 @@ Both are fixed, but the fixes have not run on a fleet.
   began 3.5 minutes late. Retention continued meanwhile, so the read-back covered mostly long-retention segments.
 - The controller loaded history into the emulators only after all nodes had joined. Generators that read it earlier reported
   missing objects, and that run was discarded.
+
+One more is open. `LoadWriter.onFailed` records an `OutcomeUnknownException` as a definite rejection, so an append that
+committed just before its client closed is also reported as `STRAY_BYTES`. Nine of the ten such violations come from one shard,
+and the tenth from a segment with logged unknown outcomes. The logs keep three examples of each message, so an unknown outcome
+is confirmed for only two of the four named segments.

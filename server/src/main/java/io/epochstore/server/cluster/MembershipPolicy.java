@@ -15,9 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The controller's rules for admitting, failing and removing members. Not thread-safe. */
 final class MembershipPolicy {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipPolicy.class);
     private static final Duration INITIAL_PROBATION = Duration.ofSeconds(5);
     private static final int MAX_PROBATION_DOUBLINGS = 6;
     /** After a partition, peers reconnect one by one over the detector's 2 s retry interval. */
@@ -90,6 +93,13 @@ final class MembershipPolicy {
             boolean live = isLive(entry, registered, health, connectivity, nowNanos);
             if (live) {
                 liveMembers.put(incarnation, getAvailability(entry, registered, health, nowNanos));
+            } else if (entry.getLive()) {
+                LOG.info(
+                        "Failing over node {}: {}",
+                        entry.getMember().getNodeId(),
+                        health instanceof PeerHealth.Alive
+                                ? "it cannot reach the store"
+                                : "its heartbeat stream is " + health);
             }
             if (live || registered) {
                 next.addMembers(entry.toBuilder().setLive(live));
