@@ -78,3 +78,9 @@ Commit fcf5d9d, with unused seeds and all four runs in parallel on 32 shared cor
 `waitingAppendsReleaseTheirRequests`. Its own tests covered only the parser. `WaitingAppendMemoryTest` now measures a node's
 buffers while an append waits for a log slot. The copy no longer depends on the kind of wait, so one kind is enough. The test
 fails if the copy is on the heap, or if its buffer is as large as the whole request.
+
+## A regression in the zombie scenario's set-up
+
+From `49f0d38` on, `LocalCluster` fixed the nodes' store URI before the scenario could point it at its proxy. No upload
+stalled, and the scenario failed with a timeout, as it is designed to. The URI is again read at each launch; the
+scenario is unchanged.

@@ -217,7 +217,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalNode createNode(int index, Partition partition) {
         String id = "node-" + index;
-        List<String> arguments = addListenerArguments(List.of("node", "--store", nodeStoreUri));
+        List<String> arguments = addListenerArguments(List.of("node"));
         spec.credentials()
                 .ifPresent(tls -> arguments.addAll(
                         List.of("--config", tls.getNodeConfigFile().toString())));
@@ -228,7 +228,10 @@ public final class LocalCluster implements AutoCloseable {
                         id,
                         ProcessLauncher.NODE_OPTIONS,
                         cores.getNodeCores(index),
-                        Stream.concat(arguments.stream(), options.stream()).toList()),
+                        // nodeStoreUri is read at each launch, since setNodeStoreUri follows the constructor.
+                        Stream.of(arguments, List.of("--store", nodeStoreUri), options)
+                                .flatMap(List::stream)
+                                .toList()),
                 zooKeeper::getAddress,
                 spec.partitionable() ? new NodeProxies(partition, index) : null);
     }
