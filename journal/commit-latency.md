@@ -34,8 +34,12 @@ without history or moves, alternating. So short a run inflates the PUTs per GB.
 | 2 | 148, 261, 3,360 | 141, 253, 3,461 |
 | 3 | 150, 270, 3,384 | 150, 272, 3,490 (flagged invalid) |
 
-In one run each of a quarter slice, whose containers are less busy, p99 was 256 ms with the fixed interval, 257 with
-halving, and 254 with `--hedge-delay 130ms`.
+In one run each of a quarter slice, whose containers are less busy, p99 was 256 ms with the fixed interval and 257 with
+halving.
+
+Two runs measured nothing, because `bench` removes node settings from the environment: one with a hedge delay, and one on
+`s3-express` with a 40 ms interval. Their unchanged PUT counts showed it. Hedging is thus compared only in the model. For
+`s3-express` at 40 ms, the model gives a p99 of 62 ms and 4,267 log PUTs per GB.
 
 Hedging (`d4bfb17`) stays behind that option. A real store also has requests that stall for seconds, which the profile
 lacks; without hedging, one of them holds a container's commits until the 10 s timeout. With the option, log PUTs take
