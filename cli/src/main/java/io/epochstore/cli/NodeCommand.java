@@ -10,6 +10,7 @@ import io.epochstore.cli.config.NodeSecurityOptions;
 import io.epochstore.cli.config.Quantities;
 import io.epochstore.cli.config.SettingsLoader;
 import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.objectstore.HedgePolicy;
 import io.epochstore.objectstore.HedgingObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
@@ -131,14 +132,15 @@ final class NodeCommand implements Callable<Integer> {
             description = "Start although a lifecycle rule or replication can lose data.")
     private boolean unsafeBucketAccepted;
 
-    // Hedging cuts the wait for a stalled request from the 10 s timeout to this delay. It is off because, without
-    // stalls, the same requests buy more as a shorter commit interval. Turn it on for a store whose single requests
-    // stall for seconds. See journal/commit-latency.md.
+    // A fixed delay near the store's 90th percentile shortens the tail of small reads. It is off because the same
+    // requests buy more as a shorter commit interval. Set it where read latency matters more than request cost. See
+    // journal/commit-latency.md.
     @Option(
             names = "--hedge-delay",
             paramLabel = "DURATION",
             converter = Quantities.DurationConverter.class,
-            description = "Repeat a small store request that has taken this long; by default, never.")
+            description =
+                    "Repeat a log write or small store request that has taken this long; by default, 500 ms and four times the recent mean.")
     private @Nullable Duration hedgeDelay;
 
     @Override
@@ -195,11 +197,10 @@ final class NodeCommand implements Callable<Integer> {
 
     private List<ObjectStore> addHedging(List<ObjectStore> buckets, Environment environment) {
         Duration delay = hedgeDelay;
-        return delay == null
-                ? buckets
-                : buckets.stream()
-                        .<ObjectStore>map(bucket -> new HedgingObjectStore(bucket, environment.scheduler(), delay))
-                        .toList();
+        HedgePolicy policy = delay == null ? HedgePolicy.OUTLIERS : HedgePolicy.ofFixedDelay(delay);
+        return buckets.stream()
+                .<ObjectStore>map(bucket -> new HedgingObjectStore(bucket, environment, policy))
+                .toList();
     }
 
     private ClusterRecord verifyStore(S3Stores stores, Environment environment) {

@@ -1,62 +1,69 @@
 package io.epochstore.objectstore;
 
-import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a second copy of a small create or read that is slow, and returns the first definite answer.
+ * Sends a second copy of a slow request to one bucket, and returns the first definite answer. A stalled connection then
+ * costs the hedge delay instead of the transport's timeout.
  *
  * <p>As with a retry, {@link CreateResult#ALREADY_EXISTS} may refer to the caller's own object, and the slower copy of
- * a create may execute after the call has returned.
+ * a create may execute after the call has returned. That copy retains the content until it ends.
  */
 public final class HedgingObjectStore implements ObjectStore {
-    /** Larger requests are slow because of their size, which a second copy does not change. */
+    /** Larger blocking requests are bulk transfers, for which no acknowledgement waits. */
     private static final int MAX_HEDGED_BYTES = 2 << 20;
-    /** Keeps a store that is slow for every request from receiving twice the load. */
-    private static final int MAX_CONCURRENT_HEDGES = 32;
 
     private final ObjectStore delegate;
     private final Scheduler scheduler;
-    private final Duration delay;
-    private final Semaphore hedgePermits = new Semaphore(MAX_CONCURRENT_HEDGES);
+    private final RequestHedger creates;
+    private final RequestHedger reads;
 
     /**
-     * Creates a store that hedges a request once it has taken {@code delay}.
+     * Creates a store that hedges according to {@code policy}.
      *
-     * @param scheduler must not be cancellable, since a cancelled read would leak its result
+     * @param environment its scheduler must not be cancellable, since a cancelled read would leak its result
      */
-    public HedgingObjectStore(ObjectStore delegate, Scheduler scheduler, Duration delay) {
+    public HedgingObjectStore(ObjectStore delegate, Environment environment, HedgePolicy policy) {
         this.delegate = delegate;
-        this.scheduler = scheduler;
-        this.delay = delay;
+        this.scheduler = environment.scheduler();
+        this.creates = new RequestHedger(environment, policy);
+        this.reads = new RequestHedger(environment, policy);
     }
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        if (content.readableBytes() > MAX_HEDGED_BYTES) {
-            return delegate.create(key, content);
-        }
-        return awaitFirstAnswer(() -> forkCreate(key, content.retainedDuplicate()), _ -> {});
+        return content.readableBytes() > MAX_HEDGED_BYTES
+                ? delegate.create(key, content)
+                : scheduler.await(createAsync(key, content, scheduler));
+    }
+
+    @Override
+    public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler callerScheduler) {
+        return creates.sendRequest(
+                content.readableBytes(),
+                () -> delegate.createAsync(key, content, callerScheduler),
+                _ -> {},
+                content.retain()::release);
     }
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        if (range.getEndOffset(Long.MAX_VALUE) - range.getStartOffset(Long.MAX_VALUE) > MAX_HEDGED_BYTES) {
+        long sizeBytes = range.getEndOffset(Long.MAX_VALUE) - range.getStartOffset(Long.MAX_VALUE);
+        if (sizeBytes > MAX_HEDGED_BYTES) {
             return delegate.read(key, range);
         }
-        return awaitFirstAnswer(
+        return scheduler.await(reads.sendRequest(
+                sizeBytes,
                 () -> scheduler.fork("read", () -> delegate.read(key, range)),
-                content -> content.ifPresent(ObjectContent::close));
+                content -> content.ifPresent(ObjectContent::close),
+                () -> {}));
     }
 
     @Override
@@ -72,28 +79,5 @@ public final class HedgingObjectStore implements ObjectStore {
     @Override
     public OptionalLong estimateTimeMillis() {
         return delegate.estimateTimeMillis();
-    }
-
-    private CompletableFuture<CreateResult> forkCreate(String key, ByteBuf ownedContent) {
-        return scheduler.fork("create", () -> {
-            try {
-                return delegate.create(key, ownedContent);
-            } finally {
-                ownedContent.release();
-            }
-        });
-    }
-
-    private <T> T awaitFirstAnswer(Supplier<CompletableFuture<T>> forkAttempt, Consumer<T> discardAnswer) {
-        CompletableFuture<T> original = forkAttempt.get();
-        if (scheduler.awaitCompletion(original, delay) || !hedgePermits.tryAcquire()) {
-            return scheduler.await(original);
-        }
-        CompletableFuture<T> hedge = forkAttempt.get();
-        Futures.addListener(CompletableFuture.allOf(original, hedge), hedgePermits::release);
-        scheduler.awaitCompletion(CompletableFuture.anyOf(original, hedge));
-        boolean hedgeWins = original.isDone() ? original.isCompletedExceptionally() : !hedge.isCompletedExceptionally();
-        Futures.addCallback(hedgeWins ? original : hedge, discardAnswer, _ -> {});
-        return scheduler.await(hedgeWins ? hedge : original);
     }
 }

@@ -1,16 +1,21 @@
 package io.epochstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.HedgePolicy;
 import io.epochstore.objectstore.HedgingObjectStore;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.StoreRequest.Operation;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HedgingObjectStoreTest {
@@ -29,7 +34,7 @@ class HedgingObjectStoreTest {
     @Test
     void hedgeAnswersStalledRequests() {
         stallOriginals(new StoreFault.None());
-        assertThat(createAndRead()).isLessThan(STALL);
+        assertThat(createAndRead()).isLessThan(Duration.ofSeconds(2));
     }
 
     @Test
@@ -38,27 +43,77 @@ class HedgingObjectStoreTest {
         assertThat(createAndRead()).isGreaterThan(STALL.multipliedBy(2));
     }
 
+    @Test
+    void requestFailsWhenBothAttemptsFail() {
+        store.setLatencyModel(_ -> Duration.ofSeconds(5));
+        store.setFaultInjector(_ -> new StoreFault.Fail(Kind.TRANSIENT));
+
+        runClient((client, _, allocator) -> {
+            ByteBuf content = allocator.buffer().writeByte(7);
+            assertThatThrownBy(() -> client.create("key", content)).isInstanceOf(ObjectStoreException.class);
+            content.release();
+        });
+
+        assertThat(store.getRequestCount(Operation.CREATE)).isEqualTo(2);
+    }
+
+    @Test
+    void delayFollowsTheLatencyOfASlowStore() {
+        store.setLatencyModel(_ -> Duration.ofSeconds(5));
+
+        runClient((client, _, _) -> IntStream.range(0, 100).forEach(_ -> client.exists("key")));
+
+        assertThat(store.getRequestCount(Operation.READ)).isBetween(101L, 105L);
+    }
+
+    @Test
+    void budgetBoundsTheCopiesWhenEveryRequestStalls() {
+        store.setFaultInjector(_ -> new StoreFault.Delay(STALL));
+
+        runClient((client, scheduler, allocator) -> {
+            ByteBuf content = allocator.buffer().writeZero(3 << 20);
+            IntStream.range(0, 10)
+                    .mapToObj(index -> client.createAsync("key" + index, content, scheduler))
+                    .toList()
+                    .forEach(scheduler::await);
+            content.release();
+        });
+
+        assertThat(store.getRequestCount(Operation.CREATE)).isEqualTo(12);
+    }
+
     private void stallOriginals(StoreFault hedgeFault) {
         store.setFaultInjector(request ->
                 store.getRequestCount(request.operation()) % 2 == 0 ? new StoreFault.Delay(STALL) : hedgeFault);
     }
 
-    /** Returns the simulated duration of both calls, after checking that the slower copies leak nothing. */
+    /** Returns the simulated duration of both calls. */
     private Duration createAndRead() {
-        var allocator = new TrackingAllocator();
-        var duration = new AtomicReference<Duration>();
-        simulation.run(environment -> {
-            ObjectStore client = new HedgingObjectStore(
-                    store.connect("client", environment, allocator), environment.scheduler(), Duration.ofSeconds(1));
+        return runClient((client, _, allocator) -> {
             ByteBuf content = allocator.buffer().writeByte(7);
             assertThat(client.create("key", content)).isEqualTo(CreateResult.CREATED);
             content.release();
             assertThat(client.readBytes("key", ByteRange.of(0, 10)).orElseThrow())
                     .containsExactly(7);
+        });
+    }
+
+    /** Returns the simulated duration of {@code requests}, after checking that the slower copies leak nothing. */
+    private Duration runClient(ClientRequests requests) {
+        var allocator = new TrackingAllocator();
+        var duration = new AtomicReference<Duration>();
+        simulation.run(environment -> {
+            var client = new HedgingObjectStore(
+                    store.connect("client", environment, allocator), environment, HedgePolicy.OUTLIERS);
+            requests.sendRequests(client, environment.scheduler(), allocator);
             duration.set(simulation.getElapsedTime());
             environment.scheduler().sleep(STALL.multipliedBy(2));
         });
         allocator.assertNoLeaks();
         return duration.get();
+    }
+
+    private interface ClientRequests {
+        void sendRequests(ObjectStore client, Scheduler scheduler, TrackingAllocator allocator);
     }
 }
