@@ -6,6 +6,8 @@ import io.epochstore.harness.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -66,12 +68,21 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--tls", description = "Uses TLS and authentication for the nodes, ZooKeeper and the emulator.")
     private boolean tls;
 
+    @Option(
+            names = "--node-setting",
+            paramLabel = "NAME=VALUE",
+            description = "Starts each node with --NAME=VALUE instead of that setting's default. Repeatable.")
+    private Map<String, String> nodeSettings = new LinkedHashMap<>();
+
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         Workload workload = workloadOptions.parseWorkload();
         PrintWriter errors = command.commandLine().getErr();
         try (var directory = new RunDirectory(logDirectory, errors)) {
             LocalBenchmark benchmark = new LocalBenchmark(workload, directory.getPath(), new ProgressPrinter(errors));
+            benchmark.setNodeOptions(nodeSettings.entrySet().stream()
+                    .map(setting -> "--" + setting.getKey() + "=" + setting.getValue())
+                    .toList());
             if (seriesFile != null) {
                 benchmark.setSeriesFile(seriesFile);
             }

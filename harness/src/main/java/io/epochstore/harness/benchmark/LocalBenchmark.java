@@ -54,6 +54,7 @@ public final class LocalBenchmark {
     private final BenchmarkListener listener;
     private Optional<ClusterCredentials> credentials = Optional.empty();
     private @Nullable Path seriesFile;
+    private List<String> nodeOptions = List.of();
 
     /** Creates a benchmark whose processes keep their logs and ZooKeeper's data in {@code directory}. */
     public LocalBenchmark(Workload workload, Path directory, BenchmarkListener listener) {
@@ -70,6 +71,11 @@ public final class LocalBenchmark {
                             .formatted(workload.historyChunksPerContainer()));
         }
         seriesFile = Files.writeString(file, "");
+    }
+
+    /** Starts the nodes with these options of {@code epochstore node}, which the report then states. */
+    public void setNodeOptions(List<String> options) {
+        nodeOptions = List.copyOf(options);
     }
 
     /** Makes the nodes, ZooKeeper and the emulator require TLS and authentication. */
@@ -130,10 +136,12 @@ public final class LocalBenchmark {
                         new Emulators(cluster.getEmulatorEndpoint().stream().toList());
                 BenchmarkStore store = new BenchmarkStore(cluster.getStoreUri())) {
             Optional<History> history = preloadHistory(cluster, store, emulators);
+            cluster.setNodeOptions(nodeOptions);
             cluster.startNodes();
             Measurement measurement = runLoad(cluster, store, emulators, history);
             JsonFiles.writeValue(directory.resolve("cluster-result.json"), measurement.cluster());
-            return verifyRun(measurement, cluster, store, history);
+            Report report = verifyRun(measurement, cluster, store, history);
+            return nodeOptions.isEmpty() ? report : report.withField("nodeOptions", String.join(" ", nodeOptions));
         }
     }
 

@@ -33,6 +33,7 @@ public final class LocalCluster implements AutoCloseable {
     private final String storeUri;
     private final List<LocalNode> nodes;
     private volatile String nodeStoreUri;
+    private volatile List<String> nodeOptions = List.of();
 
     private LocalCluster(ClusterSpec spec, ProcessLauncher launcher, CoreAllocation cores) {
         this.spec = spec;
@@ -137,6 +138,11 @@ public final class LocalCluster implements AutoCloseable {
         nodeStoreUri = uri;
     }
 
+    /** Adds {@code options} to the command line of each node that starts from now on. */
+    public void setNodeOptions(List<String> options) {
+        nodeOptions = List.copyOf(options);
+    }
+
     /** Returns the emulator's {@code host:port}, or empty if the store is external. */
     public Optional<String> getEmulatorAddress() {
         return Optional.ofNullable(emulator).map(ChildProcess::awaitReady);
@@ -228,8 +234,8 @@ public final class LocalCluster implements AutoCloseable {
                         id,
                         ProcessLauncher.NODE_OPTIONS,
                         cores.getNodeCores(index),
-                        // nodeStoreUri is read at each launch, since setNodeStoreUri follows the constructor.
-                        Stream.of(arguments, List.of("--store", nodeStoreUri), options)
+                        // The fields are read at each launch, since their setters follow the constructor.
+                        Stream.of(arguments, List.of("--store", nodeStoreUri), nodeOptions, options)
                                 .flatMap(List::stream)
                                 .toList()),
                 zooKeeper::getAddress,

@@ -1,6 +1,7 @@
 package io.epochstore.harness.report;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -18,6 +19,13 @@ public record Report(
         long violationCount,
         List<String> violationExamples,
         List<String> invalidReasons) {
+    /** Returns a copy with one more field. */
+    public Report withField(String name, String value) {
+        Map<String, @Nullable Object> extendedFields = new LinkedHashMap<>(fields);
+        extendedFields.put(name, value);
+        return new Report(extendedFields, violationCount, violationExamples, invalidReasons);
+    }
+
     /** Returns the numeric field {@code name}, or empty if it was not measured. */
     public OptionalDouble findNumber(String name) {
         return fields.get(name) instanceof Number number
