@@ -3,6 +3,7 @@ package io.epochstore.harness.load;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.client.AppendResult;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.OutcomeUnknownException;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.harness.trace.AcknowledgedAppend;
 import io.epochstore.harness.trace.Append;
@@ -57,7 +58,7 @@ final class LoadWriter {
 
     synchronized void submitAppend(int length, long scheduledMicros) {
         Append append = new Append(number, ++lastSequence, length, scheduledMicros);
-        trace.recordSend();
+        trace.recordSend(append);
         if (buffering || connection == null) {
             buffered.add(append);
         } else {
@@ -141,7 +142,9 @@ final class LoadWriter {
         if (sender.equals(connection)) {
             inFlight.remove(append);
             failureHandler.accept(error);
-            trace.recordRejection();
+            if (!(error instanceof OutcomeUnknownException)) {
+                trace.recordRejection(append);
+            }
         }
     }
 }

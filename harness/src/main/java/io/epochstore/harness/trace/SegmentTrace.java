@@ -5,24 +5,31 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Everything that clients sent to one segment and got back, and the rules that apply to it. Thread-safe.
  *
- * <p>The client retries every append until its outcome is definite. A correct segment therefore consists of exactly
- * the acknowledged appends, and no rule needs to allow for an unknown outcome.
+ * <p>A correct segment consists of exactly the acknowledged appends. An append that stays <em>unresolved</em>, without
+ * a definite outcome, is a violation too, but its bytes may be in the segment.
  */
 public final class SegmentTrace {
     private static final int COMPARISON_BLOCK_BYTES = 64 * 1024;
 
     /** Commit times come from the store's {@code Date} header, which has a resolution of one second. */
     private static final long COMMIT_TIME_ERROR_MICROS = 2_000_000;
+
+    /** The appends that may be above the verifiable length, as a trace file stores them. */
+    private record Suffix(List<AcknowledgedAppend> acknowledged, List<Append> unresolved) {}
 
     private final TracedSegment segment;
     private final PreloadedBytes preloadedBytes;
@@ -34,7 +41,7 @@ public final class SegmentTrace {
     /** The latest state that any response has proven. */
     private SegmentState provenState;
 
-    private long unresolvedAppendCount;
+    private final Set<Append> unresolvedAppends = new HashSet<>();
     private long requestedStartOffset;
     private boolean deletionRequested;
     private long verifiedBytes;
@@ -95,20 +102,20 @@ public final class SegmentTrace {
     }
 
     public synchronized boolean hasUnresolvedAppends() {
-        return unresolvedAppendCount > 0;
+        return !unresolvedAppends.isEmpty();
     }
 
-    public synchronized void recordSend() {
-        unresolvedAppendCount++;
+    public synchronized void recordSend(Append append) {
+        unresolvedAppends.add(append);
     }
 
     /** Records the definite failure of a sent append, which must then not be in the segment. */
-    public synchronized void recordRejection() {
-        unresolvedAppendCount--;
+    public synchronized void recordRejection(Append append) {
+        unresolvedAppends.remove(append);
     }
 
     public synchronized void recordAcknowledgement(AcknowledgedAppend entry) {
-        unresolvedAppendCount--;
+        unresolvedAppends.remove(entry.append());
         if (provenState.sealed() && entry.getEndOffset() > provenState.length()) {
             violations.add(ViolationKind.STRAY_BYTES, "%s acknowledged %s beyond %s", segment, entry, provenState);
         }
@@ -136,6 +143,11 @@ public final class SegmentTrace {
     /** Records an acknowledged truncation, which later responses must include. */
     public synchronized void recordTruncation(long offset) {
         provenState = provenState.mergeWith(new SegmentState(offset, 0, false));
+    }
+
+    /** Records that a subscriber has reached {@code length}, which later responses must include. */
+    synchronized void recordVisibleLength(long length) {
+        provenState = provenState.mergeWith(new SegmentState(0, length, false));
     }
 
     /** Permits "not found" responses. Call it before the request is sent. */
@@ -231,12 +243,32 @@ public final class SegmentTrace {
         }
     }
 
+    /**
+     * Checks that {@code suffix}, the bytes from the verifiable length on, consists of acknowledged and unresolved
+     * appends. No append may be in progress.
+     *
+     * @param complete whether {@code suffix} reaches the segment's end
+     */
+    public synchronized void checkSuffix(InputStream suffix, boolean complete) throws IOException {
+        new SuffixMatcher(segment, reorderBuffer.values(), unresolvedAppends)
+                .findStrayOffset(log.getEndOffset(), suffix, complete)
+                .ifPresent(offset -> violations.add(
+                        ViolationKind.STRAY_BYTES, "%s has no possible append at offset %d", segment, offset));
+    }
+
     /** Checks the rules that hold once no append is in progress: no loss, no gap, no duplicate, and writer order. */
     public synchronized void checkCompleteness() {
-        if (unresolvedAppendCount > 0) {
+        long possibleLength = log.getEndOffset();
+        if (hasUnresolvedAppends()) {
             violations.add(
-                    ViolationKind.REQUEST_FAILED, "%s never answered %d appends", segment, unresolvedAppendCount);
-        } else if (provenState.length() > log.getEndOffset()) {
+                    ViolationKind.REQUEST_FAILED, "%s never answered %d appends", segment, unresolvedAppends.size());
+            possibleLength += Stream.concat(
+                            unresolvedAppends.stream(),
+                            reorderBuffer.values().stream().map(AcknowledgedAppend::append))
+                    .mapToLong(Append::length)
+                    .sum();
+        }
+        if (provenState.length() > possibleLength) {
             violations.add(
                     ViolationKind.STRAY_BYTES,
                     "%s has length %d, but no append was acknowledged at offset %d",
@@ -261,7 +293,7 @@ public final class SegmentTrace {
         output.writeLong(provenState.startOffset());
         output.writeLong(provenState.length());
         output.writeBoolean(provenState.sealed());
-        output.writeLong(unresolvedAppendCount);
+        TraceFile.writeJson(output, new Suffix(List.copyOf(reorderBuffer.values()), List.copyOf(unresolvedAppends)));
         output.writeLong(requestedStartOffset);
         output.writeBoolean(deletionRequested);
         output.writeLong(verifiedBytes);
@@ -270,7 +302,9 @@ public final class SegmentTrace {
     synchronized void readFrom(DataInput input) throws IOException {
         log.readFrom(input);
         provenState = new SegmentState(input.readLong(), input.readLong(), input.readBoolean());
-        unresolvedAppendCount = input.readLong();
+        Suffix suffix = TraceFile.readJson(input, Suffix.class);
+        suffix.acknowledged().forEach(entry -> reorderBuffer.put(entry.offset(), entry));
+        unresolvedAppends.addAll(suffix.unresolved());
         requestedStartOffset = input.readLong();
         deletionRequested = input.readBoolean();
         verifiedBytes = input.readLong();

@@ -1,9 +1,12 @@
 package io.epochstore.harness.trace;
 
 import com.google.common.primitives.ImmutableLongArray;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -83,17 +86,32 @@ public final class TailTrace {
         return segmentTrace.isDeletionRequested() || getNextOffset() >= segmentTrace.getVerifiableLength();
     }
 
-    /** Checks, once no append is in progress, that exactly the acknowledged bytes were delivered. */
-    public void checkCompleteness() {
+    /** Checks, once no append is in progress, that every acknowledged byte was delivered, and no stray byte. */
+    public synchronized void checkCompleteness() {
         checkDeliveries();
         long length = segmentTrace.getVerifiableLength();
-        if (!isCaughtUp() || getNextOffset() > length) {
+        if (!isCaughtUp()) {
             violations.add(
-                    getNextOffset() > length ? ViolationKind.STRAY_BYTES : ViolationKind.TAIL_DISCONTINUITY,
+                    ViolationKind.TAIL_DISCONTINUITY,
                     "%s was delivered up to offset %d, but acknowledged up to %d",
                     segmentTrace.getSegment(),
-                    getNextOffset(),
+                    nextOffset,
                     length);
+        }
+        segmentTrace.recordVisibleLength(nextOffset);
+        Delivery first = uncheckedDeliveries.peek();
+        if (first != null && first.offset() <= length) {
+            ByteString delivered = ByteString.copyFrom(uncheckedDeliveries.stream()
+                    .map(delivery -> UnsafeByteOperations.unsafeWrap(delivery.data()))
+                    .toList());
+            int verifiableSize = Math.toIntExact(length - first.offset());
+            segmentTrace.checkBytes(
+                    first.offset(), delivered.substring(0, verifiableSize).asReadOnlyByteBuffer());
+            try {
+                segmentTrace.checkSuffix(delivered.substring(verifiableSize).newInput(), false);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
     }
 

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.DataInput;
 import java.io.DataInputStream;
+import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -35,7 +37,7 @@ public final class TraceFile {
     private TraceFile() {}
 
     public static void writeTrace(ShardTrace trace, Path file) throws IOException {
-        byte[] header = JSON.writeValueAsBytes(new Header(
+        Header header = new Header(
                 trace.summary(),
                 trace.segments().stream().map(SegmentTrace::getSegment).toList(),
                 trace.tails().stream()
@@ -43,11 +45,10 @@ public final class TraceFile {
                         .toList(),
                 trace.randomReads(),
                 trace.catchUpReads(),
-                trace.violations().toSummary()));
+                trace.violations().toSummary());
         try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
             output.writeInt(MAGIC);
-            output.writeInt(header.length);
-            output.write(header);
+            writeJson(output, header);
             for (SegmentTrace segment : trace.segments()) {
                 segment.writeTo(output);
             }
@@ -62,7 +63,7 @@ public final class TraceFile {
             if (input.readInt() != MAGIC) {
                 throw new IOException(file + " is not a trace file");
             }
-            Header header = JSON.readValue(input.readNBytes(input.readInt()), Header.class);
+            Header header = readJson(input, Header.class);
             Violations violations = new Violations();
             violations.addAll(header.violations());
             Map<Long, SegmentTrace> segments = new LinkedHashMap<>();
@@ -87,5 +88,17 @@ public final class TraceFile {
         } catch (EOFException e) {
             throw new IOException(file + " is truncated", e);
         }
+    }
+
+    static void writeJson(DataOutput output, Record value) throws IOException {
+        byte[] json = JSON.writeValueAsBytes(value);
+        output.writeInt(json.length);
+        output.write(json);
+    }
+
+    static <T extends Record> T readJson(DataInput input, Class<T> type) throws IOException {
+        byte[] json = new byte[input.readInt()];
+        input.readFully(json);
+        return JSON.readValue(json, type);
     }
 }

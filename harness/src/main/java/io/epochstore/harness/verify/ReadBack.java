@@ -59,6 +59,7 @@ public final class ReadBack {
                 reader.checkRange(offset, Math.min(offset + SAMPLE_BYTES, segment.preloadedLength()));
             }
         }
+        reader.checkSuffix();
         return reader.checkRange(segment.preloadedLength(), trace.getVerifiableLength());
     }
 

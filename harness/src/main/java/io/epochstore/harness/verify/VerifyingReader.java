@@ -102,6 +102,20 @@ public final class VerifyingReader {
         return readBytes;
     }
 
+    /** Reads and checks the bytes above the verifiable length, unless they are truncated. No append may be in progress. */
+    void checkSuffix() throws ExecutionException {
+        long offset = trace.getVerifiableLength();
+        SegmentState state = trace.getProvenState();
+        if (offset < state.startOffset() || offset >= state.length()) {
+            return;
+        }
+        try (SegmentInputStream input = client.openInputStream(segment.id(), offset, state.length() - offset)) {
+            trace.checkSuffix(input, true);
+        } catch (IOException e) {
+            throw new ExecutionException("read of %s above offset %d failed".formatted(segment, offset), e);
+        }
+    }
+
     /**
      * Checks that a permitted truncation or deletion explains why a read of {@code offset} failed, or else throws.
      *

@@ -78,8 +78,9 @@ class SegmentTraceTest {
 
     @Test
     void reportsARejectedAppendThatBecameVisible() {
-        trace.recordSend();
-        trace.recordRejection();
+        Append rejected = new Append(1, 2, 100, SECOND);
+        trace.recordSend(rejected);
+        trace.recordRejection(rejected);
         reportState(0, 200, false, 3);
 
         assertThat(fixture.findViolations()).containsExactly(ViolationKind.STRAY_BYTES);
@@ -110,7 +111,7 @@ class SegmentTraceTest {
 
     @Test
     void reportsAnAppendWithoutAResponse() {
-        trace.recordSend();
+        fixture.sendAppend(1, 2);
 
         assertThat(fixture.findViolations()).containsExactly(ViolationKind.REQUEST_FAILED);
     }

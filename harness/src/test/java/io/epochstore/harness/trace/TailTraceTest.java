@@ -42,6 +42,22 @@ class TailTraceTest {
     }
 
     @Test
+    void identifiesPartOfAnUnresolvedAppend() {
+        fixture.sendAppend(1, 1);
+        deliverRange(0, 60, 5);
+
+        assertThat(findViolations()).containsExactly(ViolationKind.REQUEST_FAILED);
+    }
+
+    @Test
+    void reportsBytesThatMatchNoUnresolvedAppend() {
+        fixture.sendAppend(2, 1);
+        deliverRange(0, 100, 5);
+
+        assertThat(findViolations()).containsOnly(ViolationKind.REQUEST_FAILED, ViolationKind.STRAY_BYTES);
+    }
+
+    @Test
     void reportsSkippedBytes() {
         fixture.acknowledgeAppend(1, 1, 0);
         deliverRange(1, 100, 5);

@@ -15,8 +15,16 @@ public final class TraceFixture {
     @CanIgnoreReturnValue
     public byte[] acknowledgeAppend(int writer, int sequence, long offset) {
         Append append = new Append(writer, sequence, 100, SECOND);
-        trace.recordSend();
+        trace.recordSend(append);
         trace.recordAcknowledgement(new AcknowledgedAppend(append, offset, 2 * SECOND));
+        return segment.createPayload(append);
+    }
+
+    /** Records an append whose outcome stays unknown, and returns its payload. */
+    @CanIgnoreReturnValue
+    public byte[] sendAppend(int writer, int sequence) {
+        Append append = new Append(writer, sequence, 100, SECOND);
+        trace.recordSend(append);
         return segment.createPayload(append);
     }
 
