@@ -89,4 +89,18 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- DnsRotationTest changes the addresses of a host name, so the JVM must not cache them. -->
+          <systemPropertyVariables>
+            <sun.net.inetaddr.ttl>0</sun.net.inetaddr.ttl>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

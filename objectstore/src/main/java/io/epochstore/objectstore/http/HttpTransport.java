@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -21,8 +22,11 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -156,24 +160,38 @@ public final class HttpTransport implements AutoCloseable {
         }
     }
 
-    private HttpConnection openConnection(ConnectionGroup group) throws IOException {
-        // Resolved here, since resolution blocks. A random address spreads the load and avoids a failed one on retry.
-        InetAddress[] addresses = InetAddress.getAllByName(host);
-        ChannelFuture connected = bootstrap
-                .clone(group.eventLoop())
-                .handler(new PipelineInitializer())
-                .connect(addresses[environment.random().nextInt(addresses.length)], port)
-                .awaitUninterruptibly();
-        if (!connected.isSuccess()) {
-            throw new IOException(
-                    "cannot connect to " + host + ":" + port + ": "
-                            + connected.cause().getMessage(),
-                    connected.cause());
+    /**
+     * Blocks until one of the host's addresses accepts a connection. A random order spreads the load. A name such as
+     * localhost may also have addresses of an IP version on which the server does not listen.
+     */
+    private Channel connectChannel(ConnectionGroup group) throws IOException {
+        List<InetAddress> addresses = Arrays.asList(InetAddress.getAllByName(host));
+        Collections.shuffle(addresses, environment.random());
+        var failures = new StringJoiner("; ");
+        for (InetAddress address : addresses) {
+            ChannelFuture connected = bootstrap
+                    .clone(group.eventLoop())
+                    .handler(new PipelineInitializer())
+                    .connect(address, port)
+                    .awaitUninterruptibly();
+            if (connected.isSuccess()) {
+                return connected.channel();
+            }
+            failures.add(connected.cause().getMessage());
+            if (connected.cause() instanceof ConnectTimeoutException) {
+                // One request waits for at most one timeout. Its retry chooses an address again.
+                break;
+            }
         }
-        var connection = new HttpConnection(connected.channel(), environment.clock(), stallTimeout);
-        connected.channel().pipeline().addLast(connection);
+        throw new IOException("cannot connect to " + host + ":" + port + ": " + failures);
+    }
+
+    private HttpConnection openConnection(ConnectionGroup group) throws IOException {
+        Channel channel = connectChannel(group);
+        var connection = new HttpConnection(channel, environment.clock(), stallTimeout);
+        channel.pipeline().addLast(connection);
         connections.add(connection);
-        var _ = connected.channel().closeFuture().addListener(_ -> {
+        var _ = channel.closeFuture().addListener(_ -> {
             connections.remove(connection);
             group.idleConnections().removeLastOccurrence(connection);
         });
