@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.core.exception.SdkClientException;
 
 /**
  * Signs requests with Signature Version 4. Thread-safe.
@@ -99,7 +100,7 @@ final class RequestSigner {
     }
 
     private SigningContext resolveContext(long epochSecond) {
-        AwsCredentials credentials = credentialsProvider.resolveCredentials();
+        AwsCredentials credentials = resolveCredentials();
         SigningContext context = cachedContext;
         if (context == null
                 || context.epochSecond() != epochSecond
@@ -108,6 +109,15 @@ final class RequestSigner {
             cachedContext = context;
         }
         return context;
+    }
+
+    /** Only the first resolution wraps a provider's failure. A refresh throws whatever the provider does. */
+    private AwsCredentials resolveCredentials() {
+        try {
+            return credentialsProvider.resolveCredentials();
+        } catch (RuntimeException failure) {
+            throw SdkClientException.create(failure.getMessage(), failure);
+        }
     }
 
     private SigningContext createContext(AwsCredentials credentials, long epochSecond) {

@@ -1,6 +1,7 @@
 package io.epochstore.objectstore.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.epochstore.objectstore.http.RequestHead;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
@@ -56,6 +58,16 @@ class RequestSignerTest {
         var signer = new RequestSigner(endpoint, credentials::next);
         assertThat(signRequest(signer).get("X-Amz-Security-Token")).isEqualTo("first-token");
         assertThat(signRequest(signer).get("X-Amz-Security-Token")).isEqualTo("second-token");
+    }
+
+    @Test
+    void failedRefreshThrowsTheExceptionThatTheStoreRetries() {
+        var signer = new RequestSigner(BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1")), () -> {
+            throw new IllegalStateException("credential_process failed");
+        });
+        assertThatExceptionOfType(SdkException.class)
+                .isThrownBy(() -> signRequest(signer))
+                .withMessage("credential_process failed");
     }
 
     @ParameterizedTest
