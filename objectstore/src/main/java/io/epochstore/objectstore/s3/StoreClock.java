@@ -16,6 +16,9 @@ final class StoreClock {
     /** Covers the rounding of three values to milliseconds, and servers that cache the header briefly. */
     private static final long TOLERANCE_MILLIS = 100;
 
+    /** How far a step back can leave the estimate behind the store's clock. Age retention allows for this much. */
+    private static final long MAX_LAG_MILLIS = 2000;
+
     private static final long UNKNOWN = Long.MIN_VALUE;
 
     private final Clock clock;
@@ -29,8 +32,11 @@ final class StoreClock {
     synchronized void recordResponse(long requestNanos, long dateMillis) {
         long minOffsetMillis = dateMillis - TimeUnit.NANOSECONDS.toMillis(clock.nanoTime());
         long maxOffsetMillis = dateMillis + HEADER_RESOLUTION_MILLIS - TimeUnit.NANOSECONDS.toMillis(requestNanos);
-        if (offsetMillis < minOffsetMillis || offsetMillis > maxOffsetMillis + TOLERANCE_MILLIS) {
+        if (offsetMillis < minOffsetMillis) {
             offsetMillis = minOffsetMillis;
+        } else if (offsetMillis > maxOffsetMillis + TOLERANCE_MILLIS) {
+            // The lower bound of a slow response is early by up to its duration, however small the contradiction.
+            offsetMillis = Math.max(minOffsetMillis, maxOffsetMillis - MAX_LAG_MILLIS);
         }
     }
 

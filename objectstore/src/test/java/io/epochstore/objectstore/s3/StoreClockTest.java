@@ -42,6 +42,14 @@ class StoreClockTest {
         assertThat(storeClock.estimateTimeMillis()).hasValue(50_000);
     }
 
+    @Test
+    void slowResponseMovesEstimateBackByLessThanItsDuration() {
+        recordExchange(10, 50_000);
+        // The store's clock is set back to 48,800, and reads 78,800 after the response.
+        recordExchange(30_000, 48_000);
+        assertThat(storeClock.estimateTimeMillis().orElseThrow()).isBetween(76_800L, 78_800L);
+    }
+
     private void recordExchange(long latencyMillis, long dateMillis) {
         long requestNanos = localClock.nanoTime();
         elapsedMillis += latencyMillis;
