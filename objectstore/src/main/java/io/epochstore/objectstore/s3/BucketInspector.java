@@ -12,6 +12,9 @@ final class BucketInspector {
     /** A GET fails in these storage classes until the object is restored. */
     private static final Set<String> ARCHIVE_CLASSES = Set.of("GLACIER", "DEEP_ARCHIVE");
 
+    /** Amazon S3 reserves this suffix for directory buckets, which have neither versions nor replicas. */
+    private static final String DIRECTORY_BUCKET_SUFFIX = "--x-s3";
+
     private final S3ObjectStore bucket;
     private final List<BucketFinding> findings = new ArrayList<>();
 
@@ -20,6 +23,12 @@ final class BucketInspector {
     }
 
     List<BucketFinding> inspectSettings(String existingKey) {
+        if (bucket.getUri().bucket().endsWith(DIRECTORY_BUCKET_SUFFIX)) {
+            addFinding(
+                    false,
+                    "cannot check lifecycle rules: the zonal endpoint of a directory bucket does not serve them");
+            return List.copyOf(findings);
+        }
         String prefix = bucket.getUri().prefix();
         List<S3Xml> rules =
                 readSetting("lifecycle rules", () -> bucket.readConfiguration("lifecycle", "LifecycleConfiguration"))

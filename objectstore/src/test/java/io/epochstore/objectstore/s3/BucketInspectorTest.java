@@ -24,6 +24,7 @@ class BucketInspectorTest {
             "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
 
     private final Map<String, String> documents = new ConcurrentHashMap<>();
+    private String bucketName = "data";
     private volatile int absentStatusCode = 404;
     private volatile String replicationStatus = "COMPLETED";
 
@@ -82,6 +83,17 @@ class BucketInspectorTest {
         assertThat(inspectBucket()).isEmpty();
     }
 
+    @Test
+    void directoryBucketWarnsThatItsLifecycleRulesAreUnchecked() throws IOException {
+        bucketName = "data--euw1-az1--x-s3";
+        absentStatusCode = 501;
+        assertThat(inspectBucket())
+                .extracting(BucketFinding::message)
+                .singleElement()
+                .asString()
+                .contains("cannot check lifecycle rules");
+    }
+
     private void setLifecycleRule(String status, String rule) {
         documents.put(
                 "lifecycle",
@@ -102,7 +114,7 @@ class BucketInspectorTest {
             }
         });
         server.start();
-        var uris = StoreUri.parseList("s3://data/prod?endpoint=http://127.0.0.1:"
+        var uris = StoreUri.parseList("s3://" + bucketName + "/prod?endpoint=http://127.0.0.1:"
                 + server.getAddress().getPort());
         try (S3Stores stores = S3Stores.open(uris, SystemEnvironment.create(), ByteBufAllocator.DEFAULT, "test")) {
             return stores.inspectBuckets("cluster");
