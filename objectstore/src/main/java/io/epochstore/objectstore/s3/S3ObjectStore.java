@@ -60,7 +60,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        return call("PUT", key, newCreateRequest(key, content), content, S3ObjectStore::decodeCreateResult);
+        return call("PUT", key, newCreateRequest(key, content), content, S3Responses::decodeCreateResult);
     }
 
     @Override
@@ -70,7 +70,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
             return ObjectStore.super.createAsync(key, content, scheduler);
         }
         CompletableFuture<FullHttpResponse> response = send(head, content);
-        return response.handle((_, _) -> awaitResult("PUT", key, () -> response, S3ObjectStore::decodeCreateResult));
+        return response.handle((_, _) -> awaitResult("PUT", key, () -> response, S3Responses::decodeCreateResult));
     }
 
     @Override
@@ -110,7 +110,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 keys.getFirst(),
                 request,
                 Unpooled.wrappedBuffer(body),
-                response -> S3Responses.decodeDeleteResult(requireSuccess(response), uri.prefix(), keys));
+                response -> S3Responses.decodeDeleteResult(response, uri.prefix(), keys));
     }
 
     @Override
@@ -128,7 +128,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 prefix,
                 request,
                 Unpooled.EMPTY_BUFFER,
-                response -> S3Responses.decodeListPage(requireSuccess(response), uri.prefix()));
+                response -> S3Responses.decodeListPage(response, uri.prefix()));
     }
 
     @Override
@@ -151,7 +151,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         return call("GET", "?" + subresource, request, Unpooled.EMPTY_BUFFER, response -> switch (response.status()
                 .code()) {
             case 404, 405, 501 -> Optional.empty();
-            default -> Optional.of(S3Xml.parse(requireSuccess(response).content(), rootName));
+            default -> Optional.of(S3Responses.decodeDocument(response, rootName));
         });
     }
 
@@ -162,8 +162,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 key,
                 newObjectRequest(HttpMethod.GET, key),
                 Unpooled.EMPTY_BUFFER,
-                response ->
-                        Optional.ofNullable(requireSuccess(response).headers().get("x-amz-replication-status")));
+                S3Responses::decodeReplicationStatus);
     }
 
     /** Handles status 416, whose response need not state the object's size. */
@@ -210,7 +209,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 response.release();
             }
         } catch (IOException | SdkException failure) {
-            Kind kind = failure instanceof ErrorResponseException error ? error.kind : Kind.TRANSIENT;
+            Kind kind = failure instanceof ErrorResponseException error ? error.getKind() : Kind.TRANSIENT;
             throw new ObjectStoreException(
                     kind, operation + " " + key + " in " + uri + " failed: " + failure.getMessage(), failure);
         }
@@ -232,41 +231,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         });
     }
 
-    private static CreateResult decodeCreateResult(FullHttpResponse response) throws ErrorResponseException {
-        return switch (response.status().code()) {
-            case 200 -> CreateResult.CREATED;
-            case 412 -> CreateResult.ALREADY_EXISTS;
-            default -> throw ErrorResponseException.decode(response);
-        };
-    }
-
-    private static FullHttpResponse requireSuccess(FullHttpResponse response) throws ErrorResponseException {
-        if (response.status().code() != 200) {
-            throw ErrorResponseException.decode(response);
-        }
-        return response;
-    }
-
     private interface ResponseDecoder<T> {
         T decode(FullHttpResponse response) throws IOException;
-    }
-
-    private static final class ErrorResponseException extends IOException {
-        private static final long serialVersionUID = 1;
-
-        private final Kind kind;
-
-        private ErrorResponseException(Kind kind, String message) {
-            super(message);
-            this.kind = kind;
-        }
-
-        static ErrorResponseException decode(FullHttpResponse response) {
-            S3Xml error = S3Responses.decodeError(response);
-            int statusCode = response.status().code();
-            return new ErrorResponseException(
-                    S3Protocol.classifyError(statusCode, error.getText("Code")),
-                    ("HTTP " + statusCode + " " + error.getText("Code") + " " + error.getText("Message")).strip());
-        }
     }
 }

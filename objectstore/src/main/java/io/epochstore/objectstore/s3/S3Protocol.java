@@ -15,7 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The header values and error classes of S3 requests. */
 final class S3Protocol {
-    private static final Set<String> THROTTLING_CODES = Set.of("SlowDown", "ServiceUnavailable");
+    /** A bucket that is encrypted with a KMS key passes on that service's throttling, with status 400. */
+    private static final Set<String> THROTTLING_CODES = Set.of(
+            "KMS.ThrottlingException",
+            "RequestLimitExceeded",
+            "RequestThrottled",
+            "ServiceUnavailable",
+            "SlowDown",
+            "Throttling",
+            "ThrottlingException");
     /** Errors with a 4xx status, or with none in a DeleteObjects result, that a later attempt can avoid. */
     private static final Set<String> TRANSIENT_CODES = Set.of(
             "BadDigest",
@@ -37,14 +45,27 @@ final class S3Protocol {
         return KEY_ESCAPER.escape(key);
     }
 
+    /** Classifies the failure of a whole request. */
     static Kind classifyError(int statusCode, String errorCode) {
-        if (statusCode == 429 || statusCode == 503 || THROTTLING_CODES.contains(errorCode)) {
+        Kind kind = statusCode == 429 || statusCode == 503 ? Kind.THROTTLED : classifyErrorCode(errorCode);
+        return kind == Kind.REJECTED && isTransientStatus(statusCode) ? Kind.TRANSIENT : kind;
+    }
+
+    /** Classifies an error that has no status: the failure of one key of a DeleteObjects request. */
+    static Kind classifyErrorCode(String errorCode) {
+        if (THROTTLING_CODES.contains(errorCode)) {
             return Kind.THROTTLED;
         }
-        boolean isServerError = statusCode >= 500 && statusCode != 501;
-        return isServerError || statusCode == 408 || statusCode == 409 || TRANSIENT_CODES.contains(errorCode)
-                ? Kind.TRANSIENT
-                : Kind.REJECTED;
+        return TRANSIENT_CODES.contains(errorCode) ? Kind.TRANSIENT : Kind.REJECTED;
+    }
+
+    private static boolean isTransientStatus(int statusCode) {
+        return switch (statusCode) {
+            // 200 is a failure after the request was accepted. 307 lasts until DNS has the bucket's address.
+            case 200, 307, 408, 409 -> true;
+            case 501 -> false;
+            default -> statusCode >= 500;
+        };
     }
 
     /** Returns the Range header, or null for the whole object. */

@@ -4,16 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
@@ -21,10 +24,25 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 final class S3Responses {
     private S3Responses() {}
 
+    /** A successful PUT has no response body, so a body with status 200 is an error or does not come from the store. */
+    static CreateResult decodeCreateResult(FullHttpResponse response) throws IOException {
+        int statusCode = response.status().code();
+        if (statusCode == 200 && !response.content().isReadable()) {
+            return CreateResult.CREATED;
+        }
+        if (statusCode == 412) {
+            return CreateResult.ALREADY_EXISTS;
+        }
+        throw ErrorResponseException.decode(response);
+    }
+
     /** Returns the body of a GET response, with its own reference. */
     static ObjectContent decodeContent(FullHttpResponse response, ByteRange range) throws IOException {
         int length = response.content().readableBytes();
         String contentRange = response.headers().get(HttpHeaderNames.CONTENT_RANGE);
+        if (contentRange == null && !isWholeObject(response)) {
+            throw new ProtocolException("response to " + range + " does not state the object's size");
+        }
         long objectSize =
                 contentRange == null ? length : parseNumber(contentRange.substring(contentRange.indexOf('/') + 1));
         long startOffset = range.getStartOffset(objectSize);
@@ -40,7 +58,7 @@ final class S3Responses {
             throws IOException {
         Set<String> deletedKeys = new LinkedHashSet<>(keys);
         List<DeleteResult.Failure> failures = new ArrayList<>();
-        for (S3Xml error : S3Xml.parse(response.content(), "DeleteResult").getChildren("Error")) {
+        for (S3Xml error : decodeDocument(response, "DeleteResult").getChildren("Error")) {
             String key = removePrefix(error.getText("Key"), prefix);
             if (!keys.contains(key)) {
                 throw new ProtocolException("response names key " + key + ", which was not requested");
@@ -48,15 +66,13 @@ final class S3Responses {
             deletedKeys.remove(key);
             String code = error.getText("Code");
             failures.add(new DeleteResult.Failure(
-                    key,
-                    S3Protocol.classifyError(response.status().code(), code),
-                    code + ": " + error.getText("Message")));
+                    key, S3Protocol.classifyErrorCode(code), code + ": " + error.getText("Message")));
         }
         return new DeleteResult(List.copyOf(deletedKeys), failures);
     }
 
     static ListPage decodeListPage(FullHttpResponse response, String prefix) throws IOException {
-        S3Xml result = S3Xml.parse(response.content(), "ListBucketResult");
+        S3Xml result = decodeDocument(response, "ListBucketResult");
         boolean isUrlEncoded = result.getText("EncodingType").equals("url");
         List<ListPage.Entry> entries = new ArrayList<>();
         for (S3Xml object : result.getChildren("Contents")) {
@@ -73,19 +89,40 @@ final class S3Responses {
         return new ListPage(entries, cursor);
     }
 
-    /** Returns the Error element, which is empty if a proxy or load balancer answered in another format. */
-    static S3Xml decodeError(FullHttpResponse response) {
-        try {
-            return S3Xml.parse(response.content(), "Error");
-        } catch (IOException _) {
-            return new S3Xml("Error", "", List.of());
+    static Optional<String> decodeReplicationStatus(FullHttpResponse response) throws IOException {
+        requireSuccessStatus(response);
+        return Optional.ofNullable(response.headers().get("x-amz-replication-status"));
+    }
+
+    /** Returns the root element {@code rootName}. S3 may send status 200 before it knows that the request fails. */
+    static S3Xml decodeDocument(FullHttpResponse response, String rootName) throws IOException {
+        requireSuccessStatus(response);
+        S3Xml root = S3Xml.parse(response.content());
+        if (root.name().equals(ErrorResponseException.ROOT_NAME)) {
+            throw ErrorResponseException.decode(response);
         }
+        if (!root.name().equals(rootName)) {
+            throw new ProtocolException("response has root element " + root.name() + "; expected " + rootName);
+        }
+        return root;
     }
 
     /** Returns whether the key is absent. Owners probe absent keys all the time, so this avoids the XML parser. */
     static boolean isNoSuchKey(FullHttpResponse response) {
         return response.status().code() == 404
                 && response.content().toString(UTF_8).contains("<Code>NoSuchKey</Code>");
+    }
+
+    /** A body that only the end of the connection delimits may be truncated. */
+    private static boolean isWholeObject(FullHttpResponse response) {
+        return response.status().code() == 200
+                && (HttpUtil.isContentLengthSet(response) || HttpUtil.isTransferEncodingChunked(response));
+    }
+
+    private static void requireSuccessStatus(FullHttpResponse response) throws ErrorResponseException {
+        if (response.status().code() != 200) {
+            throw ErrorResponseException.decode(response);
+        }
     }
 
     private static String removePrefix(String key, String prefix) throws ProtocolException {

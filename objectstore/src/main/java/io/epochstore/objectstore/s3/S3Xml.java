@@ -18,17 +18,16 @@ import javax.xml.stream.XMLStreamReader;
 record S3Xml(String name, String text, List<S3Xml> children) {
     private static final int MAX_DEPTH = 16;
 
-    /** Parses {@code document}, whose root element must be {@code rootName}. */
-    static S3Xml parse(ByteBuf document, String rootName) throws IOException {
+    /** Returns the root element of {@code document}. */
+    static S3Xml parse(ByteBuf document) throws IOException {
         XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         try {
             XMLStreamReader reader = factory.createXMLStreamReader(new ByteBufInputStream(document.duplicate()));
             reader.nextTag();
-            reader.require(XMLStreamConstants.START_ELEMENT, null, rootName);
             return readElement(reader, 0);
         } catch (XMLStreamException failure) {
-            throw new IOException("response is not a valid " + rootName + " document", failure);
+            throw new IOException("response is not a valid XML document", failure);
         }
     }
 
