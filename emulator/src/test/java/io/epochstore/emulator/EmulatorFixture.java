@@ -15,6 +15,9 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** An emulator with the bucket {@code data}, its remote control client, and a plain HTTP client named {@code node-1}. */
 final class EmulatorFixture implements AutoCloseable {
@@ -32,6 +35,17 @@ final class EmulatorFixture implements AutoCloseable {
         while (!condition.getAsBoolean()) {
             Thread.sleep(5);
         }
+    }
+
+    /** Returns an AWS SDK client without retries. The caller closes it. */
+    S3Client createSdkClient() {
+        return S3Client.builder()
+                .endpointOverride(emulator.getEndpoint())
+                .forcePathStyle(true)
+                .overrideConfiguration(settings -> settings.retryStrategy(retries -> retries.maxAttempts(1)))
+                .region(Region.US_EAST_1)
+                .credentialsProvider(() -> AwsBasicCredentials.create("test", "test"))
+                .build();
     }
 
     CompletableFuture<HttpResponse<String>> startRequest(String method, String path, String body, String... headers) {

@@ -26,9 +26,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.DeletedObject;
@@ -49,13 +47,7 @@ class S3ProtocolTest {
     @BeforeEach
     void startEmulator(@TempDir Path directory) throws IOException {
         fixture = new EmulatorFixture(isOnDisk ? EmulatorOptions.onDisk(directory) : EmulatorOptions.inMemory());
-        sdk = S3Client.builder()
-                .endpointOverride(fixture.emulator.getEndpoint())
-                .forcePathStyle(true)
-                .overrideConfiguration(settings -> settings.retryStrategy(retries -> retries.maxAttempts(1)))
-                .region(Region.US_EAST_1)
-                .credentialsProvider(() -> AwsBasicCredentials.create("test", "test"))
-                .build();
+        sdk = fixture.createSdkClient();
     }
 
     @AfterEach
@@ -222,8 +214,7 @@ class S3ProtocolTest {
         assertThat(fixture.sendRequest("PUT", "/%2E%2E", "").body()).contains("InvalidBucketName");
         assertThat(fixture.sendRequest("PUT", "/data/" + "k".repeat(1025), "").body())
                 .contains("KeyTooLong");
-        assertThat(fixture.sendRequest("PUT", "/data/key?partNumber=1&uploadId=1", "x")
-                        .statusCode())
+        assertThat(fixture.sendRequest("PUT", "/data/key?tagging", "x").statusCode())
                 .isEqualTo(501);
         assertThat(fixture.sendRequest("PUT", "/data/key", "", "x-amz-copy-source", "/data/a")
                         .statusCode())

@@ -2,7 +2,6 @@ package io.epochstore.emulator.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.epochstore.emulator.control.Operation;
 import io.epochstore.emulator.s3.Request;
 import io.epochstore.emulator.s3.RequestHead;
 import io.epochstore.emulator.s3.S3Error;
@@ -13,6 +12,7 @@ import io.epochstore.emulator.storage.StorageFullException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayOutputStream;
@@ -30,7 +30,9 @@ final class RequestAssembler {
 
     RequestAssembler(HttpRequest request, Storage storage) {
         head = RequestHead.parse(request);
-        isUpload = head.getOperation() == Operation.PUT && !ControlEndpoint.isControlRequest(head);
+        isUpload = head.method().equals(HttpMethod.PUT)
+                && !head.key().isEmpty()
+                && !ControlEndpoint.isControlRequest(head);
         checkBodySize(HttpUtil.getContentLength(request, 0L));
         content = storage.allocateContent();
     }

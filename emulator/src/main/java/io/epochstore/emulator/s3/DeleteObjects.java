@@ -2,19 +2,16 @@ package io.epochstore.emulator.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableListMultimap;
 import io.epochstore.emulator.control.StoreEvent;
 import io.epochstore.emulator.injection.FaultInjector;
 import io.epochstore.emulator.statistics.EventLog;
 import io.epochstore.emulator.storage.Bucket;
 import io.epochstore.emulator.storage.ObjectInfo;
 import java.io.IOException;
-import java.io.StringReader;
-import java.util.ArrayList;
 import java.util.List;
-import javax.xml.stream.XMLInputFactory;
-import javax.xml.stream.XMLStreamConstants;
-import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLStreamReader;
+import java.util.Set;
 
 /** DeleteObject and DeleteObjects. Deleting an absent key succeeds. */
 final class DeleteObjects {
@@ -35,23 +32,10 @@ final class DeleteObjects {
     static Batch parseBatch(Request request) {
         ChecksumVerifier.verifyChecksums(
                 request.head().headers(), visitor -> visitor.accept(UTF_8.encode(request.document())));
-        XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
-        factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-        List<String> keys = new ArrayList<>();
-        boolean isQuiet = false;
-        try {
-            XMLStreamReader reader = factory.createXMLStreamReader(new StringReader(request.document()));
-            while (reader.hasNext()) {
-                String name = reader.next() == XMLStreamConstants.START_ELEMENT ? reader.getLocalName() : "";
-                if (name.equals("Key")) {
-                    keys.add(reader.getElementText());
-                } else if (name.equals("Quiet")) {
-                    isQuiet = Boolean.parseBoolean(reader.getElementText().strip());
-                }
-            }
-        } catch (XMLStreamException e) {
-            throw new S3Exception(S3Error.MALFORMED_XML, "the body is not well-formed XML: " + e.getMessage());
-        }
+        ImmutableListMultimap<String, String> elements =
+                XmlRequestReader.readElements(request.document(), Set.of("Key", "Quiet"));
+        ImmutableList<String> keys = elements.get("Key");
+        boolean isQuiet = elements.get("Quiet").stream().anyMatch(text -> Boolean.parseBoolean(text.strip()));
         if (keys.isEmpty() || keys.size() > MAX_KEY_COUNT) {
             throw new S3Exception(
                     S3Error.MALFORMED_XML, "the body has " + keys.size() + " keys; expected 1 to " + MAX_KEY_COUNT);

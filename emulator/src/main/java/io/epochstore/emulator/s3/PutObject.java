@@ -7,8 +7,10 @@ import io.epochstore.emulator.storage.Bucket;
 import io.epochstore.emulator.storage.ContentBuffer;
 import io.epochstore.emulator.storage.ObjectInfo;
 import io.epochstore.emulator.storage.Storage;
+import io.epochstore.emulator.storage.StorageFullException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 
 /** PutObject. Nothing is reserved before the body is complete, so a stalled upload blocks no other request. */
@@ -24,21 +26,36 @@ final class PutObject {
     }
 
     Response execute(Bucket bucket, Request request) throws IOException {
-        RequestHead head = request.head();
-        validateHead(head);
-        if (!AwsChunkedDecoder.isEncoded(head.headers())) {
-            return createObject(bucket, head, request.content());
-        }
-        ContentBuffer decoded = storage.allocateContent();
+        ContentBuffer payload = decodePayload(request);
         try {
-            new AwsChunkedDecoder(request.content()).decodeBody(decoded, head.headers());
-            return createObject(bucket, head, decoded);
+            Response response = Response.createEmpty(200);
+            response.headers().set(HttpHeaderNames.ETAG, createObject(bucket, request.head(), payload));
+            return response;
         } finally {
-            decoded.release();
+            payload.release();
         }
     }
 
-    private static void validateHead(RequestHead head) {
+    /** Validates a PUT and its checksums, and returns its body without framing. The caller releases the result. */
+    ContentBuffer decodePayload(Request request) throws StorageFullException {
+        validateHead(request.head());
+        HttpHeaders headers = request.head().headers();
+        boolean isEncoded = AwsChunkedDecoder.isEncoded(headers);
+        ContentBuffer payload = isEncoded ? storage.allocateContent() : ReferenceCountUtil.retain(request.content());
+        try {
+            if (isEncoded) {
+                new AwsChunkedDecoder(request.content()).decodeBody(payload, headers);
+            }
+            ChecksumVerifier.verifyChecksums(
+                    headers, visitor -> payload.visitRange(0, payload.getSizeBytes(), visitor));
+            return payload;
+        } catch (StorageFullException | RuntimeException e) {
+            payload.release();
+            throw e;
+        }
+    }
+
+    static void validateHead(RequestHead head) {
         HttpHeaders headers = head.headers();
         if (headers.contains("x-amz-copy-source")
                 || headers.contains(HttpHeaderNames.IF_MATCH)
@@ -53,9 +70,9 @@ final class PutObject {
         }
     }
 
-    private Response createObject(Bucket bucket, RequestHead head, ContentBuffer content) throws IOException {
+    /** Creates the object that {@code head} names, and returns its ETag. */
+    String createObject(Bucket bucket, RequestHead head, ContentBuffer content) throws IOException {
         ObjectInfo info = new ObjectInfo(head.key(), content.getSizeBytes(), System.currentTimeMillis());
-        ChecksumVerifier.verifyChecksums(head.headers(), visitor -> content.visitRange(0, info.sizeBytes(), visitor));
         if (!bucket.createObject(info, content)) {
             // S3 would overwrite here without the condition. A distinct error exposes a client that omits it.
             S3Error error = head.headers().contains(HttpHeaderNames.IF_NONE_MATCH)
@@ -64,8 +81,6 @@ final class PutObject {
             throw new S3Exception(error, "key " + head.key() + " exists, and objects cannot be overwritten");
         }
         events.recordEvent(StoreEvent.Type.CREATED, head.client(), head.bucket(), head.key(), info.sizeBytes());
-        Response response = Response.createEmpty(200);
-        response.headers().set(HttpHeaderNames.ETAG, Response.formatEntityTag(info));
-        return response;
+        return Response.formatEntityTag(info);
     }
 }

@@ -13,7 +13,7 @@ import java.util.List;
 
 /** Maps requests to S3 operations. Thread-safe. */
 public final class S3Service {
-    /** Any other parameter selects a feature that is absent, such as multipart upload, and must not be ignored. */
+    /** Outside multipart uploads, any other parameter selects an absent feature, and must not be ignored. */
     private static final ImmutableSet<String> KNOWN_PARAMETERS = ImmutableSet.of(
             "continuation-token",
             "delete",
@@ -31,6 +31,7 @@ public final class S3Service {
     private final EventLog events;
     private final PutObject putObject;
     private final DeleteObjects deleteObjects;
+    private final MultipartUploads multipartUploads;
 
     /** Executes an operation. It may block, and it throws {@link S3Exception} to answer with an error. */
     @FunctionalInterface
@@ -46,11 +47,15 @@ public final class S3Service {
         this.events = events;
         putObject = new PutObject(storage, events);
         deleteObjects = new DeleteObjects(faults, events);
+        multipartUploads = new MultipartUploads(storage, putObject);
     }
 
     /** Returns the operation that {@code request} asks for, or throws {@link S3Exception}. */
     public Call prepareCall(Request request) {
         RequestHead head = request.head();
+        if (MultipartUploads.isMultipartRequest(head)) {
+            return new Call(List.of(head.key()), () -> multipartUploads.execute(getBucket(head), request));
+        }
         for (String name : head.parameters().keySet()) {
             if (!KNOWN_PARAMETERS.contains(name) && !name.startsWith("X-Amz-")) {
                 throw new S3Exception(S3Error.NOT_IMPLEMENTED, "query parameter " + name + " is not supported");

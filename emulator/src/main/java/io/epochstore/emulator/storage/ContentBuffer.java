@@ -2,6 +2,7 @@ package io.epochstore.emulator.storage;
 
 import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.util.AbstractReferenceCounted;
 import io.netty.util.ReferenceCounted;
 import java.nio.ByteBuffer;
@@ -37,6 +38,15 @@ public final class ContentBuffer extends AbstractReferenceCounted {
         }
         sizeBytes += length;
         visitRange(sizeBytes - length, length, source::readBytes);
+    }
+
+    /** Appends a copy of {@code source}. */
+    public void appendContent(ContentBuffer source) throws StorageFullException {
+        for (long position = 0; position < source.sizeBytes; position += BlockPool.BLOCK_BYTES) {
+            int length = (int) Math.min(BlockPool.BLOCK_BYTES, source.sizeBytes - position);
+            int block = source.blocks[(int) (position / BlockPool.BLOCK_BYTES)];
+            appendBytes(Unpooled.wrappedBuffer(source.pool.sliceBlock(block, 0, length)));
+        }
     }
 
     /** Passes consecutive views of a range to {@code visitor}. They are valid until this buffer is released. */
