@@ -124,14 +124,14 @@ public final class ClusterAgent implements AutoCloseable {
             controller
                     .planAssignment(view, this::getHealth, System.nanoTime())
                     .ifPresent(next -> writeAssignment(view, next));
-        } else if (observes) {
+        } else {
             controller.observeCluster(view, this::getHealth, System.nanoTime());
         }
     }
 
     private boolean shouldControl(ClusterView view) {
         long current = view.assignment().getController();
-        if (current == self || !Election.mayClaim(view, self, getHealth(current))) {
+        if (current == self || !controller.mayClaim(view, this::getHealth, System.nanoTime())) {
             controllerValidTick = tickCount;
             return current == self;
         }
@@ -156,6 +156,12 @@ public final class ClusterAgent implements AutoCloseable {
         if (previous.assignment().getController() != self) {
             LOG.info("This node is now the controller");
         }
+        logDampingChange(
+                "missing heartbeats",
+                previous.assignment().getSilenceFailoverDamped(),
+                next.getSilenceFailoverDamped());
+        logDampingChange(
+                "an unreachable store", previous.assignment().getStoreFailoverDamped(), next.getStoreFailoverDamped());
         Set<Member> removed = previous.getLiveMembers().stream()
                 .map(MemberEntry::getMember)
                 .collect(Collectors.toCollection(HashSet::new));
@@ -165,5 +171,16 @@ public final class ClusterAgent implements AutoCloseable {
             }
         }
         removed.forEach(member -> LOG.info("Node {} is no longer live", member.getNodeId()));
+    }
+
+    private static void logDampingChange(String cause, boolean wasDamped, boolean damped) {
+        if (damped && !wasDamped) {
+            LOG.warn(
+                    "Failover for {} is damped by up to {} s, because suspected nodes repeatedly recovered",
+                    cause,
+                    SuspicionHistory.DAMPED_DELAY.toSeconds());
+        } else if (wasDamped && !damped) {
+            LOG.info("Failover for {} is no longer damped", cause);
+        }
     }
 }

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +29,9 @@ final class Controller {
     /** Added to each container's load, so that idle containers are spread by count and low rates move nothing. */
     private static final long BASE_LOAD_BYTES_PER_SECOND = 250_000;
 
-    private static final Duration COLD_START_QUIET_PERIOD = Duration.ofSeconds(2);
-    private static final Duration MAX_COLD_START_DELAY = Duration.ofSeconds(15);
-
-    /** After a cold start or an operator's move, balancing waits this long for loads to settle, or until a join. */
-    private static final Duration BALANCING_DELAY = Duration.ofSeconds(15);
-
     private final long selfIncarnation;
-    private final MembershipPolicy membership = new MembershipPolicy();
+    private final MembershipPolicy membership;
+    private final ContainerTimers slowHandoffThresholds = new ContainerTimers(Duration.ofSeconds(3));
     private final ContainerTimers handoffTimeouts = new ContainerTimers(Duration.ofSeconds(20));
     private final ContainerTimers moveCooldowns = new ContainerTimers(Duration.ofSeconds(20));
     private final ContainerTimers pinTimeouts = new ContainerTimers(Duration.ofMinutes(10));
@@ -45,19 +39,25 @@ final class Controller {
     /** The last report of each container's latest owner. It outlives that owner, as the hint for its successor. */
     private final Map<Integer, HostedContainer> latestReports = new HashMap<>();
 
-    private OptionalLong lastJoinNanos = OptionalLong.empty();
-    private OptionalLong coldStartNanos = OptionalLong.empty();
-    private OptionalLong balancingDelayStartNanos = OptionalLong.empty();
+    private final Timer joinQuietPeriod = new Timer(Duration.ofSeconds(2));
+    private final Timer coldStartTimeout = new Timer(Duration.ofSeconds(15));
+
+    /** After a cold start or an operator's move, balancing waits for loads to settle, or until a join. */
+    private final Timer balancingDelay = new Timer(Duration.ofSeconds(15));
+
+    /** A slow handoff indicates congestion, to which further moves add. Overloaded members still need some moves. */
+    private final Timer slowHandoffBackoff = new Timer(Duration.ofSeconds(8));
 
     private record ReportKey(long member, int containerId) {}
 
     Controller(long selfIncarnation) {
         this.selfIncarnation = selfIncarnation;
+        this.membership = new MembershipPolicy(selfIncarnation);
     }
 
     /** Returns the assignment to write, which names this member as controller, or empty if no change is due. */
     Optional<Assignment> planAssignment(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
-        membership.observeMembers(view, nowNanos);
+        membership.observeMembers(view, peers, nowNanos);
         Assignment.Builder next = view.assignment().toBuilder().setController(selfIncarnation);
         Map<Long, Availability> liveMembers = membership.updateMembers(next, view.registrations(), peers, nowNanos);
         Map<ReportKey, HostedContainer> reports = collectReports(liveMembers.keySet(), peers);
@@ -74,7 +74,7 @@ final class Controller {
             }
         }
         if (isColdStartPending(view, liveMembers.keySet(), nowNanos)) {
-            balancingDelayStartNanos = OptionalLong.of(nowNanos);
+            balancingDelay.restart(nowNanos);
         } else {
             placeContainers(next, liveMembers, nowNanos);
         }
@@ -82,14 +82,23 @@ final class Controller {
         return Optional.of(next.build()).filter(planned -> !planned.equals(view.assignment()));
     }
 
-    /** Keeps a standby ready to succeed the controller, with current takeover hints and failure histories. */
+    /** Keeps a member ready to succeed the controller, with takeover hints and failure histories. */
     void observeCluster(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
-        membership.observeMembers(view, nowNanos);
+        membership.observeMembers(view, peers, nowNanos);
         for (MemberEntry entry : view.getLiveMembers()) {
             if (peers.apply(entry.getMember().getIncarnation()) instanceof PeerHealth.Alive(Heartbeat heartbeat)) {
                 recordCounters(heartbeat);
             }
         }
+    }
+
+    /** Returns whether this member, which is not the controller, may replace the controller. */
+    boolean mayClaim(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
+        return Election.mayClaim(
+                view,
+                selfIncarnation,
+                peers.apply(view.assignment().getController()),
+                membership.isControllerSilenceConfirmed(view.assignment(), peers, nowNanos));
     }
 
     private void recordCounters(Heartbeat heartbeat) {
@@ -149,15 +158,19 @@ final class Controller {
     private void updateTimers(int containerId, ContainerEntry.Builder entry, long nowNanos) {
         if (entry.getTarget() == NO_MEMBER) {
             handoffTimeouts.clear(containerId);
+            slowHandoffThresholds.clear(containerId);
             if (entry.getPinned() && pinTimeouts.pollExpired(containerId, nowNanos)) {
                 entry.setPinned(false);
             }
         } else {
             if (entry.getPinned()) {
-                balancingDelayStartNanos = OptionalLong.of(nowNanos);
+                balancingDelay.restart(nowNanos);
             }
             pinTimeouts.clear(containerId);
             moveCooldowns.restart(containerId, nowNanos);
+            if (slowHandoffThresholds.pollExpired(containerId, nowNanos)) {
+                slowHandoffBackoff.restart(nowNanos);
+            }
             if (handoffTimeouts.pollExpired(containerId, nowNanos)) {
                 entry.clearTarget();
             }
@@ -173,25 +186,21 @@ final class Controller {
                 .filter(entry -> liveMembers.contains(entry.getMember().getIncarnation()))
                 .count();
         if (alreadyLiveCount < liveMembers.size()) {
-            lastJoinNanos = OptionalLong.of(nowNanos);
-            balancingDelayStartNanos = OptionalLong.empty();
+            joinQuietPeriod.restart(nowNanos);
+            balancingDelay.clear();
         }
-        if (!isWithin(COLD_START_QUIET_PERIOD, lastJoinNanos, nowNanos)) {
-            coldStartNanos = OptionalLong.empty();
-        } else if (coldStartNanos.isEmpty()
+        if (!joinQuietPeriod.isRunning(nowNanos)) {
+            coldStartTimeout.clear();
+        } else if (!coldStartTimeout.isStarted()
                 && view.assignment().getContainersList().stream()
                         .noneMatch(entry -> liveMembers.contains(entry.getOwner()))) {
-            coldStartNanos = OptionalLong.of(nowNanos);
+            coldStartTimeout.restart(nowNanos);
         }
-        return isWithin(MAX_COLD_START_DELAY, coldStartNanos, nowNanos);
-    }
-
-    private static boolean isWithin(Duration duration, OptionalLong startNanos, long nowNanos) {
-        return startNanos.isPresent() && nowNanos - startNanos.getAsLong() < duration.toNanos();
+        return coldStartTimeout.isRunning(nowNanos);
     }
 
     private void placeContainers(Assignment.Builder next, Map<Long, Availability> liveMembers, long nowNanos) {
-        boolean balancing = !isWithin(BALANCING_DELAY, balancingDelayStartNanos, nowNanos);
+        boolean balancing = !balancingDelay.isRunning(nowNanos) && !slowHandoffBackoff.isRunning(nowNanos);
         List<ContainerPlacement> current = new ArrayList<>();
         for (ContainerEntry.Builder entry : next.getContainersBuilderList()) {
             int containerId = current.size();

@@ -38,12 +38,16 @@ final class Election {
                 .toList();
     }
 
-    /** Returns whether {@code self} may replace the controller, whose health it observes as {@code controllerHealth}. */
-    static boolean mayClaim(ClusterView view, long self, PeerHealth controllerHealth) {
+    /**
+     * Returns whether {@code self} may replace the controller, whose health it observes as {@code controllerHealth}.
+     *
+     * @param silenceConfirmed whether a silence suffices while the controller still has a session
+     */
+    static boolean mayClaim(ClusterView view, long self, PeerHealth controllerHealth, boolean silenceConfirmed) {
         long controller = view.assignment().getController();
         if (controllerHealth.equals(PeerHealth.Missing.SILENT)) {
             // A member that the controller cannot hear either is probably the partitioned side.
-            return isSuccessor(view, self)
+            return (silenceConfirmed && isSuccessor(view, self))
                     || (view.hasRegistrations() && !view.registrations().containsKey(controller));
         }
         return controllerHealth.isFailed() || view.findMember(controller).isEmpty();

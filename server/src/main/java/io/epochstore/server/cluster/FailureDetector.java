@@ -6,6 +6,8 @@ import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Cancellable;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.concurrent.Executor;
  * suspects nobody.
  */
 final class FailureDetector {
+    static final int SILENCE_TICKS = 10;
 
     /** Extra time for the first heartbeat, which includes connection setup and class loading. */
     private static final int STARTUP_TICKS = 15;
@@ -29,10 +32,12 @@ final class FailureDetector {
 
     private static final int RECONNECT_INTERVAL_TICKS = 5;
 
+    /** The streams of a silent peer. Each connection attempt thus has this many silence timeouts to succeed. */
+    private static final int MAX_CONCURRENT_STREAMS = 4;
+
     private final HeartbeatTransport transport;
     private final Executor executor;
     private final Runnable onChange;
-    private final SilenceTimeout timeout = new SilenceTimeout();
     private final Map<Long, PeerMonitor> monitors = new HashMap<>();
 
     /** Creates a detector that runs {@code onChange} when a peer's health or a state in its heartbeat changes. */
@@ -57,11 +62,10 @@ final class FailureDetector {
             }
         }
         obsolete.forEach(
-                incarnation -> requireNonNull(monitors.remove(incarnation)).closeStream());
+                incarnation -> requireNonNull(monitors.remove(incarnation)).closeStreams());
     }
 
     void onTick() {
-        timeout.onTick();
         List<PeerMonitor> alive = monitors.values().stream()
                 .filter(monitor -> monitor.health instanceof PeerHealth.Alive)
                 .toList();
@@ -77,7 +81,7 @@ final class FailureDetector {
      */
     private void suspectOverdueMajority(List<PeerMonitor> peers) {
         List<PeerMonitor> overdue = peers.stream()
-                .filter(monitor -> 2 * monitor.silentTicks > timeout.getTicks())
+                .filter(monitor -> 2 * monitor.silentTicks > SILENCE_TICKS)
                 .toList();
         if (2 * overdue.size() > peers.size()) {
             overdue.forEach(monitor -> monitor.setMissing(PeerHealth.Missing.SILENT));
@@ -97,12 +101,18 @@ final class FailureDetector {
         return states.build();
     }
 
+    private static final class HeartbeatStream {
+        private Cancellable call = () -> {};
+    }
+
     private final class PeerMonitor {
         private final Member peer;
+
+        /** Oldest first. The first stream to deliver a heartbeat replaces the others. */
+        private final Deque<HeartbeatStream> streams = new ArrayDeque<>();
+
         private PeerHealth health = PeerHealth.Missing.UNKNOWN;
         private Heartbeat latestStates = Heartbeat.getDefaultInstance();
-        private Cancellable stream = () -> {};
-        private long streamGeneration;
         private long silentTicks = -STARTUP_TICKS;
         private long closedStreamCount;
 
@@ -116,44 +126,50 @@ final class FailureDetector {
                 if (silentTicks % RECONNECT_INTERVAL_TICKS == 0) {
                     openStream();
                 }
-            } else if (silentTicks >= timeout.getTicks() && silentTicks % SilenceTimeout.MIN_TICKS == 0) {
+            } else if (silentTicks > 0 && silentTicks % SILENCE_TICKS == 0) {
                 setMissing(PeerHealth.Missing.SILENT);
-                // After a partition, a new connection recovers sooner than TCP retransmission does.
+                // After a partition, a new connection recovers sooner than TCP retransmission does. Under congestion
+                // the existing one does, so it stays open.
                 openStream();
             }
         }
 
         void openStream() {
-            closeStream();
-            long generation = streamGeneration;
-            stream = transport.watchHeartbeats(
+            if (streams.size() == MAX_CONCURRENT_STREAMS) {
+                streams.remove().call.cancel();
+            }
+            var stream = new HeartbeatStream();
+            streams.add(stream);
+            stream.call = transport.watchHeartbeats(
                     peer,
-                    heartbeat -> executeIfCurrent(generation, () -> onHeartbeat(heartbeat)),
-                    () -> executeIfCurrent(generation, this::onStreamClosed));
+                    heartbeat -> executeIfOpen(stream, () -> onHeartbeat(stream, heartbeat)),
+                    () -> executeIfOpen(stream, this::onStreamClosed));
         }
 
-        void closeStream() {
-            streamGeneration++;
-            stream.cancel();
+        void closeStreams() {
+            while (!streams.isEmpty()) {
+                streams.remove().call.cancel();
+            }
         }
 
-        private void executeIfCurrent(long generation, Runnable action) {
+        private void executeIfOpen(HeartbeatStream stream, Runnable action) {
             executor.execute(() -> {
-                if (generation == streamGeneration) {
+                if (streams.contains(stream)) {
                     action.run();
                 }
             });
         }
 
-        private void onHeartbeat(Heartbeat heartbeat) {
+        private void onHeartbeat(HeartbeatStream stream, Heartbeat heartbeat) {
             if (heartbeat.getIncarnation() != peer.getIncarnation()) {
-                closeStream();
                 onStreamClosed();
                 return;
             }
+            streams.remove(stream);
+            closeStreams();
+            streams.add(stream);
             Heartbeat states = clearCounters(heartbeat);
             boolean changed = health instanceof PeerHealth.Missing || !states.equals(latestStates);
-            timeout.recordHeartbeat(silentTicks);
             silentTicks = 0;
             closedStreamCount = 0;
             latestStates = states;
@@ -164,6 +180,7 @@ final class FailureDetector {
         }
 
         private void onStreamClosed() {
+            closeStreams();
             if (++closedStreamCount < REFUSAL_COUNT) {
                 openStream();
             } else {

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,16 +22,25 @@ final class MembershipPolicy {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipPolicy.class);
     private static final Duration INITIAL_PROBATION = Duration.ofSeconds(5);
     private static final int MAX_PROBATION_DOUBLINGS = 6;
-    /** After a partition, peers reconnect one by one over the detector's 2 s retry interval. */
-    private static final Duration RECONNECTION_PERIOD = Duration.ofSeconds(3);
-
     private static final Duration FAILURE_HISTORY_RETENTION = Duration.ofMinutes(10);
 
     /** Keyed by node id, so that a crash loop counts although each process has a new incarnation. */
     private final Map<String, FailureHistory> failures = new HashMap<>();
 
+    /** Runs from the end of a minority: peers reconnect one by one over the detector's 2 s retry interval. */
+    private final Timer reconnectionPeriod = new Timer(Duration.ofSeconds(3));
+
+    /** A claim shows that its author is alive. Otherwise members that cannot hear each other would claim in turn. */
+    private final Timer electionGracePeriod =
+            new Timer(ClusterAgent.TICK_INTERVAL.multipliedBy(FailureDetector.SILENCE_TICKS));
+
+    // Separate, so that a congested path to the store does not delay the failover of a paused member.
+    private final SuspicionHistory silences = new SuspicionHistory();
+    private final SuspicionHistory storeFailures = new SuspicionHistory();
+
+    private final long selfIncarnation;
     private Map<Long, MemberEntry> previouslyLive = Map.of();
-    private OptionalLong lastMinorityNanos = OptionalLong.empty();
+    private long observedController;
 
     /**
      * The recent failures of one node.
@@ -51,8 +59,55 @@ final class MembershipPolicy {
         }
     }
 
-    /** Records the failures and recoveries in {@code view}. A standby calls this too, so an election keeps probations. */
-    void observeMembers(ClusterView view, long nowNanos) {
+    MembershipPolicy(long selfIncarnation) {
+        this.selfIncarnation = selfIncarnation;
+    }
+
+    /** Records failures, suspicions and recoveries. Every member calls this, so an election keeps them. */
+    void observeMembers(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
+        recordFailures(view, nowNanos);
+        recordSuspicions(view.assignment(), peers, nowNanos);
+        if (view.assignment().getController() != observedController) {
+            observedController = view.assignment().getController();
+            electionGracePeriod.restart(nowNanos);
+        }
+    }
+
+    /** Returns whether the controller is silent, and this member may replace it although it still has a session. */
+    boolean isControllerSilenceConfirmed(Assignment assignment, LongFunction<PeerHealth> peers, long nowNanos) {
+        long controller = assignment.getController();
+        return peers.apply(controller).equals(PeerHealth.Missing.SILENT)
+                && controller == observedController
+                && !electionGracePeriod.isRunning(nowNanos)
+                && silences.isConfirmed(controller, nowNanos)
+                && !Connectivity.measure(assignment.getMembersList(), peers).observerInMinority();
+    }
+
+    private void recordSuspicions(Assignment assignment, LongFunction<PeerHealth> peers, long nowNanos) {
+        if (assignment.getController() != selfIncarnation) {
+            silences.inheritDamping(assignment.getSilenceFailoverDamped(), nowNanos);
+            storeFailures.inheritDamping(assignment.getStoreFailoverDamped(), nowNanos);
+        }
+        for (MemberEntry entry : assignment.getMembersList()) {
+            long member = entry.getMember().getIncarnation();
+            PeerHealth health = peers.apply(member);
+            if (health.equals(PeerHealth.Missing.SILENT)) {
+                silences.recordSuspicion(member, nowNanos);
+            } else if (health instanceof PeerHealth.Alive(Heartbeat heartbeat)) {
+                silences.recordRecovery(member, nowNanos);
+                if (heartbeat.getStoreHealth() != StoreHealth.UNREACHABLE) {
+                    storeFailures.recordRecovery(member, nowNanos);
+                } else if (Connectivity.measure(assignment.getMembersList(), peers)
+                        .storeVerified()) {
+                    storeFailures.recordSuspicion(member, nowNanos);
+                }
+            }
+        }
+        silences.retainMembers(member -> peers.apply(member).equals(PeerHealth.Missing.SILENT));
+        storeFailures.retainMembers(member -> peers.apply(member) instanceof PeerHealth.Alive);
+    }
+
+    private void recordFailures(ClusterView view, long nowNanos) {
         failures.values()
                 .removeIf(history -> nowNanos - history.lastEventNanos() > FAILURE_HISTORY_RETENTION.toNanos());
         Map<Long, MemberEntry> live = Maps.uniqueIndex(
@@ -78,11 +133,12 @@ final class MembershipPolicy {
     /** Rewrites the members of {@code next}, and returns the availability of the live ones. */
     Map<Long, Availability> updateMembers(
             Assignment.Builder next, Map<Long, Member> registrations, LongFunction<PeerHealth> peers, long nowNanos) {
-
+        next.setSilenceFailoverDamped(silences.isDamped(nowNanos))
+                .setStoreFailoverDamped(storeFailures.isDamped(nowNanos));
         List<MemberEntry> entries = admitMembers(next.getMembersList(), registrations);
         Connectivity connectivity = Connectivity.measure(entries, peers);
-        if (connectivity.controllerInMinority()) {
-            lastMinorityNanos = OptionalLong.of(nowNanos);
+        if (connectivity.observerInMinority()) {
+            reconnectionPeriod.restart(nowNanos);
         }
         Map<Long, Availability> liveMembers = new HashMap<>();
         next.clearMembers();
@@ -121,19 +177,19 @@ final class MembershipPolicy {
     /** A lost session alone never fails a member, because a ZooKeeper outage ends every session. */
     private boolean isLive(
             MemberEntry entry, boolean registered, PeerHealth health, Connectivity connectivity, long nowNanos) {
+        long member = entry.getMember().getIncarnation();
         return switch (health) {
             case PeerHealth.Alive(Heartbeat heartbeat) ->
                 heartbeat.getStoreHealth() != StoreHealth.UNREACHABLE
-                        || (entry.getLive() && !connectivity.storeVerified());
+                        || (entry.getLive()
+                                && !(connectivity.storeVerified() && storeFailures.isConfirmed(member, nowNanos)));
             case PeerHealth.Missing.UNKNOWN -> entry.getLive();
-            case PeerHealth.Missing.SILENT -> entry.getLive() && registered && wasRecentlyInMinority(nowNanos);
+            case PeerHealth.Missing.SILENT ->
+                entry.getLive()
+                        && registered
+                        && (reconnectionPeriod.isRunning(nowNanos) || !silences.isConfirmed(member, nowNanos));
             case PeerHealth.Missing.REFUSED -> false;
         };
-    }
-
-    private boolean wasRecentlyInMinority(long nowNanos) {
-        return lastMinorityNanos.isPresent()
-                && nowNanos - lastMinorityNanos.getAsLong() < RECONNECTION_PERIOD.toNanos();
     }
 
     private Availability getAvailability(MemberEntry entry, boolean registered, PeerHealth health, long nowNanos) {
@@ -141,19 +197,22 @@ final class MembershipPolicy {
             return Availability.DRAINING;
         }
         FailureHistory history = failures.get(entry.getMember().getNodeId());
-        boolean onProbation = history != null && history.isOnProbation(entry, nowNanos);
-        boolean healthy = health.hasStoreHealth(StoreHealth.REACHABLE, StoreHealth.VERIFIED)
-                || health.equals(PeerHealth.Missing.UNKNOWN);
-        return registered && healthy && !onProbation ? Availability.ACCEPTING : Availability.DEGRADED;
+        if (!registered
+                || (history != null && history.isOnProbation(entry, nowNanos))
+                || health.isFailed()
+                || health.hasStoreHealth(StoreHealth.UNREACHABLE)) {
+            return Availability.DEGRADED;
+        }
+        return health.hasStoreHealth(StoreHealth.SUSPECT) ? Availability.CONGESTED : Availability.ACCEPTING;
     }
 
     /**
-     * Tells the failure of one member from a failure of the store or of the controller's own network.
+     * Tells the failure of one member from a failure of the store or of the observer's own network.
      *
-     * @param controllerInMinority more live members are silent than alive
+     * @param observerInMinority more live members are silent than alive
      * @param storeVerified a live member has just read from and written to every bucket
      */
-    private record Connectivity(boolean controllerInMinority, boolean storeVerified) {
+    private record Connectivity(boolean observerInMinority, boolean storeVerified) {
         static Connectivity measure(List<MemberEntry> entries, LongFunction<PeerHealth> peers) {
             List<PeerHealth> healths = entries.stream()
                     .filter(MemberEntry::getLive)

@@ -57,6 +57,15 @@ final class MonitoredBucket implements ObjectStore {
         return Math.max(reads.stalledTicks.get(), creates.stalledTicks.get());
     }
 
+    /** Like {@link #getStalledTicks}, but only for a stall in which a request has failed. */
+    long getFailingTicks() {
+        return Math.max(reads.getFailingTicks(), creates.getFailingTicks());
+    }
+
+    long getTicksSinceReadOrCreate() {
+        return Math.min(getTicksSinceRead(), creates.ticksSinceResponse.get());
+    }
+
     long getTicksSinceRead() {
         return reads.ticksSinceResponse.get();
     }
@@ -125,6 +134,10 @@ final class MonitoredBucket implements ObjectStore {
         void onTick() {
             ticksSinceResponse.incrementAndGet();
             stalledTicks.updateAndGet(ticks -> inFlightCount.get() > 0 || lastRequestFailed ? ticks + 1 : 0);
+        }
+
+        long getFailingTicks() {
+            return lastRequestFailed ? stalledTicks.get() : 0;
         }
 
         <T> T trackRequest(Supplier<T> request) {

@@ -16,6 +16,9 @@ import java.util.List;
 public final class StoreMonitor {
     static final int UNREACHABLE_TICKS = 11;
 
+    /** While other requests are answered, unanswered ones are more likely queued behind bulk transfers than lost. */
+    static final int PARTIAL_STALL_TICKS = 30;
+
     private static final int PROBE_INTERVAL_TICKS = 3;
     private static final int IDLE_PROBE_INTERVAL_TICKS = 10;
     private static final int SUSPECT_TICKS = 6;
@@ -65,13 +68,19 @@ public final class StoreMonitor {
         }
         remainingRecoveryTicks =
                 stalledTicks >= SUSPECT_TICKS ? RECOVERY_TICKS : Math.max(0, remainingRecoveryTicks - 1);
-        if (stalledTicks >= UNREACHABLE_TICKS) {
+        if (stalledTicks >= PARTIAL_STALL_TICKS || (stalledTicks >= UNREACHABLE_TICKS && !isProgressing())) {
             health = StoreHealth.UNREACHABLE;
         } else if (remainingRecoveryTicks > 0) {
             health = StoreHealth.SUSPECT;
         } else {
             health = verified ? StoreHealth.VERIFIED : StoreHealth.REACHABLE;
         }
+    }
+
+    /** Returns whether some request was answered recently, and no bucket fails persistently. */
+    private boolean isProgressing() {
+        return buckets.stream().anyMatch(bucket -> bucket.getTicksSinceReadOrCreate() < UNREACHABLE_TICKS)
+                && buckets.stream().allMatch(bucket -> bucket.getFailingTicks() < UNREACHABLE_TICKS);
     }
 
     private void startProbeIfDue(MonitoredBucket bucket) {

@@ -4,7 +4,9 @@ package io.epochstore.server.placement;
 public enum Availability {
     /** Keeps its containers and receives more. */
     ACCEPTING,
-    /** Keeps its containers, is not balanced, and receives more only if no member is {@link #ACCEPTING}. */
+    /** Its store requests are slow. Balancing only relieves it, and failover and drain prefer other members. */
+    CONGESTED,
+    /** Keeps its containers, is not balanced, and receives more only if no member is accepting or congested. */
     DEGRADED,
     /** Hands off its containers and receives none. */
     DRAINING

@@ -1,5 +1,6 @@
 package io.epochstore.server.placement;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -41,6 +42,7 @@ final class LoadBalancer {
         }
     }
 
+    /** Creates a balancer of {@code members}, of which at least one is not congested. */
     LoadBalancer(Collection<MemberLoad> members) {
         this.members = new ArrayList<>(members);
         this.meanLoad =
@@ -60,12 +62,14 @@ final class LoadBalancer {
 
     private Optional<Transfer> findTransfer() {
         members.sort(MemberLoad.BY_LOAD);
-        MemberLoad leastLoaded = members.getFirst();
+        int leastLoadedIndex = Iterables.indexOf(members, member -> !member.isCongested());
+        MemberLoad leastLoaded = members.get(leastLoadedIndex);
         if (leastLoaded.getHandoffCapacity() == 0) {
             return Optional.empty();
         }
         boolean underloaded = leastLoaded.getLoad() < UNDERLOAD_RATIO * computeMeanLoadWithoutHotMembers();
-        for (MemberLoad source : members.subList(1, members.size()).reversed()) {
+        for (MemberLoad source :
+                members.subList(leastLoadedIndex + 1, members.size()).reversed()) {
             Optional<Transfer> transfer = Optional.empty();
             if (hasHotContainer(source)) {
                 transfer = findEviction(source, leastLoaded);
@@ -110,6 +114,7 @@ final class LoadBalancer {
     private Optional<Transfer> findExchange(MemberLoad source) {
         List<ContainerPlacement> candidates = source.getMovableContainers();
         return selectBestTransfer(members.stream()
+                .filter(destination -> !source.isCongested() && !destination.isCongested())
                 .filter(destination -> destination.getLoad() < meanLoad && destination.getHandoffCapacity() > 0)
                 .flatMap(destination ->
                         candidates.stream().map(container -> createExchange(source, destination, container))));

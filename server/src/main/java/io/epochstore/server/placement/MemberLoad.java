@@ -15,12 +15,18 @@ final class MemberLoad {
             .thenComparingInt(ContainerPlacement::containerId);
 
     private final long member;
+    private final boolean congested;
     private final NavigableSet<ContainerPlacement> containers = new TreeSet<>(BY_DESCENDING_CONTAINER_LOAD);
     private double load;
     private int incomingHandoffCount;
 
-    MemberLoad(long member) {
+    MemberLoad(long member, boolean congested) {
         this.member = member;
+        this.congested = congested;
+    }
+
+    boolean isCongested() {
+        return congested;
     }
 
     long getMember() {

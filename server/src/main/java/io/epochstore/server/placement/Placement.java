@@ -5,6 +5,7 @@ import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,16 +19,23 @@ public final class Placement {
     private final List<ContainerPlacement> containers = new ArrayList<>();
     private final Map<Long, Availability> liveMembers;
     private final Map<Long, MemberLoad> destinations = new TreeMap<>();
+    private final Comparator<MemberLoad> destinationOrder;
 
     private Placement(List<ContainerPlacement> current, Map<Long, Availability> liveMembers) {
         this.liveMembers = liveMembers;
-        Availability best =
-                liveMembers.containsValue(Availability.ACCEPTING) ? Availability.ACCEPTING : Availability.DEGRADED;
+        boolean onlyDegraded = !liveMembers.containsValue(Availability.ACCEPTING)
+                && !liveMembers.containsValue(Availability.CONGESTED);
         liveMembers.forEach((member, availability) -> {
-            if (availability == best) {
-                destinations.put(member, new MemberLoad(member));
+            if (availability != Availability.DRAINING && (onlyDegraded || availability != Availability.DEGRADED)) {
+                destinations.put(member, new MemberLoad(member, availability == Availability.CONGESTED));
             }
         });
+        // A finite penalty keeps the containers from converging on the few members that are not congested.
+        double meanLoad =
+                current.stream().mapToDouble(ContainerPlacement::load).sum() / Math.max(1, destinations.size());
+        this.destinationOrder = Comparator.<MemberLoad>comparingDouble(
+                        member -> member.getLoad() + (member.isCongested() ? meanLoad : 0))
+                .thenComparingLong(MemberLoad::getMember);
         for (ContainerPlacement container : current) {
             int index = containers.size();
             checkArgument(
@@ -70,7 +78,7 @@ public final class Placement {
     private boolean assignUnownedContainers() {
         List<ContainerPlacement> unowned = selectByDescendingLoad(container -> container.owner() == NO_MEMBER);
         for (ContainerPlacement container : unowned) {
-            MemberLoad destination = Collections.min(destinations.values(), MemberLoad.BY_LOAD);
+            MemberLoad destination = Collections.min(destinations.values(), destinationOrder);
             addToMember(container.withOwner(destination.getMember()), destination);
         }
         return !unowned.isEmpty();
@@ -78,7 +86,7 @@ public final class Placement {
 
     private void drainMembers() {
         for (ContainerPlacement container : selectByDescendingLoad(this::awaitsDrain)) {
-            MemberLoad destination = Collections.min(destinations.values(), MemberLoad.BY_LOAD);
+            MemberLoad destination = Collections.min(destinations.values(), destinationOrder);
             if (destination.getHandoffCapacity() == 0) {
                 return;
             }

@@ -13,19 +13,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ControllerTest {
     private static final int CONTAINER_COUNT = 12;
 
-    private final Controller controller = new Controller(1);
+    private Controller controller = new Controller(1);
     private final Map<Long, Member> registrations = new HashMap<>();
     private final Map<Long, StoreHealth> storeHealths = new HashMap<>();
     private final Map<Long, PeerHealth.Missing> failures = new HashMap<>();
     private Assignment assignment = ClusterView.createEmpty(CONTAINER_COUNT).assignment();
     private HostedContainer.State targetState = HostedContainer.State.SERVING;
     private long nowNanos;
+
+    enum Stall {
+        SILENCE,
+        STORE
+    }
 
     @BeforeEach
     void startMembersOneSecondApart() {
@@ -112,6 +120,84 @@ class ControllerTest {
         assertThat(countContainers(2)).isPositive();
     }
 
+    @ParameterizedTest
+    @CsvSource({"SILENCE, 1, 2", "SILENCE, 5, 6", "STORE, 1, 2", "STORE, 5, 6"})
+    void recurringStallsCauseBoundedFailoversUntilTheyCease(Stall stall, int seconds, int expectedFailoverCount) {
+        assertThat(IntStream.range(0, 100).filter(index -> causesFailover(stall, 2 + index % 2, seconds)))
+                .hasSize(expectedFailoverCount);
+
+        runForSeconds(60);
+        assertThat(causesFailover(stall, 2, 1)).isTrue();
+    }
+
+    @Test
+    void longOrSimultaneousPausesDoNotDampFailover() {
+        assertThat(IntStream.range(0, 10).filter(_ -> causesFailover(Stall.SILENCE, 2, 15)))
+                .hasSize(10);
+        failures.put(3L, PeerHealth.Missing.SILENT);
+        causesFailover(Stall.SILENCE, 2, 1);
+
+        assertThat(assignment.getSilenceFailoverDamped()).isFalse();
+    }
+
+    @Test
+    void dampedFailoverStillFollowsRefusalExpiredSessionAndLongSilence() {
+        startDamping(Stall.SILENCE);
+        assertThat(causesFailover(Stall.SILENCE, 3, 14)).isFalse();
+        assertThat(causesFailover(Stall.SILENCE, 3, 16)).isTrue();
+
+        failures.putAll(Map.of(2L, PeerHealth.Missing.SILENT, 3L, PeerHealth.Missing.REFUSED));
+        registrations.remove(2L);
+        runStep();
+        assertThat(createView().getLiveMembers()).hasSize(1);
+    }
+
+    @Test
+    void storeCongestionDelaysOnlyStoreFailover() {
+        startDamping(Stall.STORE);
+
+        assertThat(causesFailover(Stall.SILENCE, 3, 1)).isTrue();
+        assertThat(causesFailover(Stall.STORE, 3, 14)).isFalse();
+        assertThat(causesFailover(Stall.STORE, 3, 16)).isTrue();
+    }
+
+    @Test
+    void dampingDelaysElectionAndOutlastsIt() {
+        startDamping(Stall.SILENCE);
+        controller = new Controller(3);
+        failures.put(1L, PeerHealth.Missing.SILENT);
+        assertThat(mayClaimWithinSeconds(10)).isFalse();
+
+        registrations.remove(1L);
+        assertThat(mayClaimWithinSeconds(0)).isTrue();
+        runStep();
+        assertThat(causesFailover(Stall.SILENCE, 2, 1)).isFalse();
+    }
+
+    @Test
+    void silentControllerIsNotReplacedDirectlyAfterItsClaimOrFromMinority() {
+        controller = new Controller(3);
+        failures.put(1L, PeerHealth.Missing.SILENT);
+        assertThat(mayClaimWithinSeconds(1)).isFalse();
+        assertThat(mayClaimWithinSeconds(1)).isTrue();
+
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        assertThat(mayClaimWithinSeconds(10)).isFalse();
+    }
+
+    @Test
+    void slowHandoffPausesBalancing() {
+        targetState = HostedContainer.State.STATE_UNSPECIFIED;
+        registerMember(4, "node-4");
+        runForSeconds(4);
+        targetState = HostedContainer.State.SERVING;
+
+        runForSeconds(7);
+        assertThat(countContainers(4)).isOne();
+        runForSeconds(2);
+        assertThat(countContainers(4)).isGreaterThan(1);
+    }
+
     @Test
     void failoverChangesOnlyEntriesOfFailedMember() {
         Assignment before = assignment;
@@ -156,8 +242,8 @@ class ControllerTest {
 
     @Test
     void firstHealthySuccessorClaimsWithoutDelay() {
-        assertThat(Election.mayClaim(createView(), 2, getHealth(1))).isFalse();
-        assertThat(Election.mayClaim(createView(), 2, PeerHealth.Missing.SILENT))
+        assertThat(Election.mayClaim(createView(), 2, getHealth(1), true)).isFalse();
+        assertThat(Election.mayClaim(createView(), 2, PeerHealth.Missing.SILENT, true))
                 .isTrue();
         assertThat(Election.getClaimDelayTicks(createView(), 3, this::getHealth))
                 .isOne();
@@ -172,8 +258,34 @@ class ControllerTest {
         failures.put(2L, PeerHealth.Missing.SILENT);
         runStep();
 
-        assertThat(Election.mayClaim(createView(), 2, PeerHealth.Missing.SILENT))
+        assertThat(Election.mayClaim(createView(), 2, PeerHealth.Missing.SILENT, true))
                 .isFalse();
+    }
+
+    private boolean mayClaimWithinSeconds(int seconds) {
+        controller.observeCluster(createView(), this::getHealth, nowNanos);
+        nowNanos += Duration.ofSeconds(seconds).toNanos();
+        return controller.mayClaim(createView(), this::getHealth, nowNanos);
+    }
+
+    private void startDamping(Stall stall) {
+        assertThat(causesFailover(stall, 2, 1)).isTrue();
+        assertThat(causesFailover(stall, 2, 1)).isTrue();
+    }
+
+    /** Suspects {@code member} for {@code seconds}, and then lets every member recover. */
+    private boolean causesFailover(Stall stall, long member, int seconds) {
+        int liveCount = createView().getLiveMembers().size();
+        switch (stall) {
+            case SILENCE -> failures.put(member, PeerHealth.Missing.SILENT);
+            case STORE -> storeHealths.putAll(Map.of(1L, StoreHealth.VERIFIED, member, StoreHealth.UNREACHABLE));
+        }
+        runForSeconds(seconds);
+        boolean failedOver = createView().getLiveMembers().size() < liveCount;
+        failures.clear();
+        storeHealths.clear();
+        runForSeconds(1);
+        return failedOver;
     }
 
     private void assertNothingMoves() {

@@ -47,7 +47,7 @@ class FailureDetectorTest {
 
     @Test
     void silenceFailsPeerUntilNextHeartbeat() {
-        IntStream.range(1, SilenceTimeout.MIN_TICKS).forEach(_ -> detector.onTick());
+        IntStream.range(1, FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
         assertThat(detector.getHealth(PEER).isFailed()).isFalse();
 
         detector.onTick();
@@ -73,12 +73,25 @@ class FailureDetectorTest {
     }
 
     @Test
-    void repeatedShortSilencesLengthenTimeoutUntilTheyCease() {
-        assertThat(IntStream.range(0, 100).filter(_ -> isSuspectedAfterSilence(15)))
-                .containsExactly(0, 1);
+    void slowStreamEndsSilenceAlthoughNewerStreamsWereOpened() {
+        IntStream.range(0, 3 * FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
+        assertThat(streams).hasSize(4);
 
-        IntStream.range(0, SilenceTimeout.EPISODE_RETENTION_TICKS).forEach(_ -> isSuspectedAfterSilence(1));
-        assertThat(isSuspectedAfterSilence(SilenceTimeout.MIN_TICKS)).isTrue();
+        streams.getFirst()
+                .onHeartbeat()
+                .accept(Heartbeat.newBuilder().setIncarnation(PEER).build());
+        streams.subList(1, 4).forEach(cancelled -> cancelled.onClosed().run());
+
+        assertThat(detector.getHealth(PEER)).isInstanceOf(PeerHealth.Alive.class);
+    }
+
+    @Test
+    void resetOfAllStreamsAfterPartitionIsNoRefusal() {
+        IntStream.range(0, 3 * FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
+
+        List.copyOf(streams).forEach(stream -> stream.onClosed().run());
+
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
     }
 
     @Test
@@ -90,21 +103,9 @@ class FailureDetectorTest {
                 .toList());
         sendHeartbeat(PEER + 1, 0);
 
-        IntStream.range(1, SilenceTimeout.MIN_TICKS).forEach(_ -> detector.onTick());
+        IntStream.range(1, FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
 
         assertThat(List.of(PEER, PEER + 1)).map(detector::getHealth).containsOnly(PeerHealth.Missing.SILENT);
-    }
-
-    @Test
-    void longPausesDoNotLengthenTimeout() {
-        assertThat(List.of(30, 30, 30, SilenceTimeout.MIN_TICKS)).allMatch(this::isSuspectedAfterSilence);
-    }
-
-    private boolean isSuspectedAfterSilence(int ticks) {
-        IntStream.range(0, ticks).forEach(_ -> detector.onTick());
-        boolean suspected = detector.getHealth(PEER).isFailed();
-        sendHeartbeat(PEER, 0);
-        return suspected;
     }
 
     private void sendHeartbeat(long incarnation, long loadBytesPerSecond) {

@@ -14,6 +14,7 @@ import io.epochstore.server.cluster.ClusterAgent;
 import io.epochstore.simulator.Simulation;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreMonitorTest {
     private final Set<String> failingMethods = new HashSet<>();
+    private final Set<String> hangingMethods = new HashSet<>();
     private final InMemoryObjectStore healthyBucket = createBucket();
     private final InMemoryObjectStore faultyBucket = createBucket();
 
@@ -63,18 +65,42 @@ class StoreMonitorTest {
         assertThat(healthyBucket.getObjects()).containsOnlyKeys(ClusterRecord.KEY);
     }
 
-    private void runScenario(BiConsumer<StoreMonitor, Scheduler> scenario) {
-        ObjectStore failing = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
-            if (failingMethods.contains(method.getName())) {
-                throw new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, method.getName() + " timed out");
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void unansweredBucketIsToleratedForLongerWhileAnotherAnswers(boolean otherBucketAnswers) {
+        runScenario((monitor, scheduler) -> {
+            hangingMethods.addAll(List.of("read", "create"));
+            int tickCount = 0;
+            for (; monitor.getHealth() != StoreHealth.UNREACHABLE && tickCount < 100; tickCount++) {
+                if (otherBucketAnswers || tickCount == 0) {
+                    IntStream.range(0, 10)
+                            .forEach(index -> scheduler.start(
+                                    "read", () -> monitor.getStore().exists("key-" + index)));
+                }
+                scheduler.sleep(ClusterAgent.TICK_INTERVAL);
+                monitor.onTick(false);
             }
-            return method.invoke(faultyBucket, arguments);
+            assertThat(tickCount)
+                    .isEqualTo(otherBucketAnswers ? StoreMonitor.PARTIAL_STALL_TICKS : StoreMonitor.UNREACHABLE_TICKS);
         });
-        new Simulation(1)
-                .run(environment -> scenario.accept(
-                        new StoreMonitor(
-                                List.of(healthyBucket, failing), environment.scheduler(), new SimpleMeterRegistry()),
-                        environment.scheduler()));
+    }
+
+    private void runScenario(BiConsumer<StoreMonitor, Scheduler> scenario) {
+        new Simulation(1).run(environment -> {
+            Scheduler scheduler = environment.scheduler();
+            ObjectStore faulty = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                if (failingMethods.contains(method.getName())) {
+                    throw new ObjectStoreException(
+                            ObjectStoreException.Kind.TRANSIENT, method.getName() + " timed out");
+                }
+                if (hangingMethods.contains(method.getName())) {
+                    scheduler.sleep(Duration.ofMinutes(1));
+                }
+                return method.invoke(faultyBucket, arguments);
+            });
+            scenario.accept(
+                    new StoreMonitor(List.of(healthyBucket, faulty), scheduler, new SimpleMeterRegistry()), scheduler);
+        });
     }
 
     /** Returns the successive distinct healths of the monitor. */

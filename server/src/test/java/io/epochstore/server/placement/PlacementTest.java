@@ -111,6 +111,28 @@ class PlacementTest {
     }
 
     @Test
+    void containersDoNotConvergeOnOnlyMemberThatIsNotCongested() {
+        var cluster = new ModelCluster(12, 48);
+        cluster.converge();
+        cluster.members.replaceAll((member, _) -> member == 1 ? Availability.ACCEPTING : Availability.CONGESTED);
+        cluster.members.keySet().removeIf(member -> member > 8);
+
+        assertThat(cluster.converge()).isZero();
+        assertThat(cluster.getMemberLoads().get(1L)).isBetween(7.0, 12.0);
+    }
+
+    @Test
+    void balancingRelievesCongestedMemberButAddsNothingToOne() {
+        var cluster = new ModelCluster(1, 12);
+        cluster.converge();
+        cluster.members.putAll(
+                Map.of(1L, Availability.CONGESTED, 2L, Availability.CONGESTED, 3L, Availability.ACCEPTING));
+        cluster.converge();
+
+        assertThat(cluster.getMemberLoads()).isEqualTo(Map.of(1L, 6.0, 2L, 0.0, 3L, 6.0));
+    }
+
+    @Test
     void targetSucceedsOwnerThatFailsDuringHandoff() {
         List<ContainerPlacement> moving = List.of(new ContainerPlacement(0, 1, 3, 1, true));
 
