@@ -4,7 +4,6 @@ import io.epochstore.harness.trace.ReadSample;
 import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.trace.SegmentTrace;
 import io.epochstore.harness.workload.Workload;
-import java.time.Instant;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -16,6 +15,9 @@ final class CatchUpReader {
     private final RandomGenerator random;
     private final Consumer<ReadSample> sampleSink;
     private long partStartMicros;
+
+    /** When the rate limit allows the bytes that the current replay has read. */
+    private long earliestEndMicros;
 
     CatchUpReader(LoadContext context, SegmentSet segments, int readerIndex, Consumer<ReadSample> sampleSink) {
         this.workload = context.workload();
@@ -38,12 +40,8 @@ final class CatchUpReader {
     private void replaySegment(LoadSegment segment) throws InterruptedException, ExecutionException {
         SegmentTrace trace = segment.getTrace();
         long timeMicros = RunClock.readMicros() - RunClock.toMicros(workload.catchUpLagSeconds());
-        long offset = segment.getClient()
-                .findOffset(trace.getSegment().id(), Instant.ofEpochMilli(timeMicros / 1000))
-                .get();
-        // The lookup may skip truncated bytes, so the trace needs a start offset that is at least as recent.
-        segment.getReader().checkState();
-        trace.checkTimeLookup(timeMicros, offset);
+        earliestEndMicros = partStartMicros;
+        long offset = segment.getReader().checkTimeLookup(timeMicros);
         int containerId = trace.getSegment().computeContainerId();
         segment.getReader()
                 .checkRange(offset, trace.getVerifiableLength(), sizeBytes -> finishPart(containerId, sizeBytes));
@@ -52,7 +50,8 @@ final class CatchUpReader {
     private void finishPart(int containerId, int sizeBytes) throws InterruptedException {
         if (workload.catchUpLimitMBps() > 0) {
             // One MB per second is one byte per microsecond.
-            RunClock.sleepUntil(partStartMicros + (long) (sizeBytes / workload.catchUpLimitMBps()));
+            earliestEndMicros += (long) (sizeBytes / workload.catchUpLimitMBps());
+            RunClock.sleepUntil(earliestEndMicros);
         }
         long nowMicros = RunClock.readMicros();
         sampleSink.accept(new ReadSample(containerId, partStartMicros, nowMicros, sizeBytes));

@@ -129,6 +129,7 @@ public final class LoadGenerator implements AutoCloseable {
                 tailReaders.getTraces(),
                 randomReaders.getSamples(),
                 List.copyOf(catchUpSamples),
+                randomReaders.getLookupSamples(),
                 context.violations());
     }
 

@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.random.RandomGenerator;
 
-/** Reads 64 KiB ranges at random offsets: the workload's timed reads, and the checker's own samples. */
+/** Makes the workload's timed reads of 64 KiB and lookups by time, and the checker's own sampled reads. */
 final class RandomReaders {
     private record Range(LoadSegment segment, long startOffset, long endOffset) {
         long checkBytes() throws InterruptedException, ExecutionException {
@@ -27,6 +27,8 @@ final class RandomReaders {
     private final SegmentSet segments;
     private final RandomGenerator readRandom;
     private final RandomGenerator sampleRandom;
+    private final RandomGenerator lookupRandom;
+    private final Queue<ReadSample> lookupSamples = new ConcurrentLinkedQueue<>();
     private final Queue<ReadSample> samples = new ConcurrentLinkedQueue<>();
 
     RandomReaders(LoadContext context, SegmentSet segments) {
@@ -34,6 +36,7 @@ final class RandomReaders {
         this.segments = segments;
         readRandom = context.createRandom("random reads");
         sampleRandom = context.createRandom("sampled reads");
+        lookupRandom = context.createRandom("time lookups");
     }
 
     /** Starts the reads of {@code window}. Those of an earlier window must have finished. */
@@ -41,10 +44,29 @@ final class RandomReaders {
         double readRate = context.divideRate(context.workload().randomReadsPerSecond());
         tasks.startAtRate("random read", window, readRate, this::planTimedRead);
         tasks.startAtRate("sampled read", window, SAMPLES_PER_SECOND, _ -> planSampledRead());
+        double lookupRate = context.divideRate(context.workload().timeLookupsPerSecond());
+        tasks.startAtRate("time lookup", window, lookupRate, this::planTimeLookup);
     }
 
     List<ReadSample> getSamples() {
         return List.copyOf(samples);
+    }
+
+    List<ReadSample> getLookupSamples() {
+        return List.copyOf(lookupSamples);
+    }
+
+    /** Draws an age of up to the span of the preloaded history plus the warmup. */
+    private TaskGroup.Task planTimeLookup(long scheduledMicros) {
+        double spanSeconds =
+                context.workload().historySpanSeconds() + context.workload().warmupSeconds();
+        long timeMicros = scheduledMicros - RunClock.toMicros(lookupRandom.nextDouble() * spanSeconds);
+        LoadSegment segment = segments.drawSegment(lookupRandom);
+        int containerId = segment.getTrace().getSegment().computeContainerId();
+        return () -> segment.runUnlessDeleted(() -> {
+            segment.getReader().checkTimeLookup(timeMicros);
+            lookupSamples.add(new ReadSample(containerId, scheduledMicros, RunClock.readMicros(), 0));
+        });
     }
 
     private TaskGroup.Task planTimedRead(long scheduledMicros) {

@@ -3,6 +3,7 @@ package io.epochstore.harness.report;
 import io.epochstore.harness.admin.Takeover;
 import io.epochstore.harness.fault.FaultEvent;
 import io.epochstore.harness.trace.Interval;
+import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.workload.FaultType.Category;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,15 @@ record Disruption(int containerId, Category category, Interval interval, Optiona
     long computeStallMicros(long sentMicros, long acknowledgedMicros) {
         return acknowledgedMicros
                 - (category == Category.CRASH ? Math.max(sentMicros, interval.startMicros()) : sentMicros);
+    }
+
+    /** Names the container, its new owner if any, and the second of {@code window} in which the disruption began. */
+    String describe(Interval window) {
+        return "container %d%s in second %d"
+                .formatted(
+                        containerId,
+                        takeover.map(each -> " to " + each.nodeId()).orElse(""),
+                        (long) RunClock.toSeconds(interval.startMicros() - window.startMicros()));
     }
 
     /** Returns the takeovers that end none of {@code disruptions}. */

@@ -5,5 +5,6 @@ public enum Metric {
     ACK,
     STEADY_ACK,
     TAIL_DELIVERY,
-    RANDOM_READ
+    RANDOM_READ,
+    TIME_LOOKUP
 }

@@ -3,6 +3,7 @@ package io.epochstore.harness.report;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstore.harness.workload.Workload.BYTES_PER_MB;
 
+import com.google.common.base.Strings;
 import io.epochstore.harness.admin.Takeover;
 import io.epochstore.harness.store.EmulatorLoad;
 import io.epochstore.harness.store.StoreTraffic;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -32,6 +34,9 @@ public final class ReportMerger {
     private static final long MAX_SEND_LAG_MICROS = 50_000;
 
     private static final double BYTES_PER_GB = 1e9;
+    private static final int DESCRIBED_STALL_COUNT = 5;
+
+    private record Stall(Disruption disruption, long micros) {}
 
     private final ClusterResult cluster;
     private final List<ShardResult> shards;
@@ -151,6 +156,7 @@ public final class ReportMerger {
         putPercentile("steadyAckP99Ms", mergeHistograms(Metric.STEADY_ACK), 99);
         putPercentile("tailDeliveryP99Ms", mergeHistograms(Metric.TAIL_DELIVERY), 99);
         putPercentile("randomReadP99Ms", mergeHistograms(Metric.RANDOM_READ), 99);
+        putPercentile("timeLookupP99Ms", mergeHistograms(Metric.TIME_LOOKUP), 99);
         putRatio(
                 "catchUpMBpsPerReader",
                 sumShards(shard -> shard.statistics().catchUpBytes()) / BYTES_PER_MB,
@@ -163,7 +169,9 @@ public final class ReportMerger {
         fields.put(
                 "unexplainedTakeovers",
                 Disruption.findUnexplained(takeovers, disruptions).size());
+        putPercentile("plannedStallP50Ms", collectStalls(Category.PLANNED), 50);
         putPercentile("plannedStallP99Ms", collectStalls(Category.PLANNED), 99);
+        fields.put("longestPlannedStalls", describeLongestStalls(Category.PLANNED));
         putPercentile("crashStallMaxMs", collectStalls(Category.CRASH), 100);
         putPercentile("silentStallMaxMs", collectStalls(Category.SILENT), 100);
         putPercentile(
@@ -201,11 +209,26 @@ public final class ReportMerger {
     }
 
     private Histogram collectStalls(Category category) {
-        return collectValues(IntStream.range(0, disruptions.size())
+        return collectValues(streamStalls(category).mapToLong(Stall::micros));
+    }
+
+    private @Nullable String describeLongestStalls(Category category) {
+        return Strings.emptyToNull(streamStalls(category)
+                .sorted(Comparator.comparingLong(Stall::micros).reversed())
+                .limit(DESCRIBED_STALL_COUNT)
+                .map(stall -> "%d ms: %s"
+                        .formatted(stall.micros() / 1000, stall.disruption().describe(cluster.window())))
+                .collect(Collectors.joining("; ")));
+    }
+
+    private Stream<Stall> streamStalls(Category category) {
+        return IntStream.range(0, disruptions.size())
                 .filter(index -> disruptions.get(index).category() == category)
-                .mapToLong(index -> findShardMaximum(
-                        shard -> shard.statistics().stallMicros().get(index)))
-                .filter(stallMicros -> stallMicros > 0));
+                .mapToObj(index -> new Stall(
+                        disruptions.get(index),
+                        findShardMaximum(
+                                shard -> shard.statistics().stallMicros().get(index))))
+                .filter(stall -> stall.micros() > 0);
     }
 
     private static Histogram collectValues(LongStream values) {

@@ -65,6 +65,9 @@ public final class TraceAnalyzer {
         for (ReadSample read : trace.randomReads()) {
             addIfSteady(Metric.RANDOM_READ, read.containerId(), read.startMicros(), read.endMicros());
         }
+        for (ReadSample lookup : trace.timeLookups()) {
+            addIfSteady(Metric.TIME_LOOKUP, lookup.containerId(), lookup.startMicros(), lookup.endMicros());
+        }
         for (ReadSample read : trace.catchUpReads()) {
             if (isSteady(read.containerId(), read.startMicros(), read.endMicros())) {
                 catchUpBytes += read.sizeBytes();

@@ -202,17 +202,25 @@ public final class SegmentTrace {
         }
     }
 
+    /** Returns whether {@link #checkTimeLookup} would accept {@code offset} with the start offset that is proven now. */
+    public synchronized boolean isTimeLookupValid(long timeMicros, long offset) {
+        return computeSkippedMicros(timeMicros, offset) <= COMMIT_TIME_ERROR_MICROS;
+    }
+
     /** Checks that the result of a lookup of {@code timeMicros} skips no retained byte written since then. */
     public synchronized void checkTimeLookup(long timeMicros, long offset) {
-        long skippedMicros = findLatestWriteMicros(provenState.startOffset(), offset) - timeMicros;
-        if (skippedMicros > COMMIT_TIME_ERROR_MICROS) {
+        if (!isTimeLookupValid(timeMicros, offset)) {
             violations.add(
                     ViolationKind.WRONG_TIME_OFFSET,
                     "%s: offset %d skips bytes written %d ms after the requested time",
                     segment,
                     offset,
-                    skippedMicros / 1000);
+                    computeSkippedMicros(timeMicros, offset) / 1000);
         }
+    }
+
+    private long computeSkippedMicros(long timeMicros, long offset) {
+        return findLatestWriteMicros(provenState.startOffset(), offset) - timeMicros;
     }
 
     /** Compares the remaining bytes of {@code data}, which must end at or below the verifiable length. */

@@ -9,4 +9,5 @@ public record ShardTrace(
         List<TailTrace> tails,
         List<ReadSample> randomReads,
         List<ReadSample> catchUpReads,
+        List<ReadSample> timeLookups,
         Violations violations) {}

@@ -32,6 +32,7 @@ public final class TraceFile {
             List<Long> tailedSegmentIds,
             List<ReadSample> randomReads,
             List<ReadSample> catchUpReads,
+            List<ReadSample> timeLookups,
             Violations.Summary violations) {}
 
     private TraceFile() {}
@@ -45,6 +46,7 @@ public final class TraceFile {
                         .toList(),
                 trace.randomReads(),
                 trace.catchUpReads(),
+                trace.timeLookups(),
                 trace.violations().toSummary());
         try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
             output.writeInt(MAGIC);
@@ -84,6 +86,7 @@ public final class TraceFile {
                     tails,
                     header.randomReads(),
                     header.catchUpReads(),
+                    header.timeLookups(),
                     violations);
         } catch (EOFException e) {
             throw new IOException(file + " is truncated", e);

@@ -13,6 +13,7 @@ import io.epochstore.harness.trace.SegmentTrace;
 import io.epochstore.harness.trace.TracedSegment;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -68,6 +69,19 @@ public final class VerifyingReader {
         SegmentState state = new SegmentState(info.startOffset(), info.length(), info.sealed());
         trace.checkState(stateBeforeRequest, state, Math.min(RunClock.readMicros(), retentionStoppedMicros));
         return state;
+    }
+
+    /** Requests, checks and returns the offset of {@code timeMicros}. */
+    @CanIgnoreReturnValue
+    public long checkTimeLookup(long timeMicros) throws InterruptedException, ExecutionException {
+        long offset = client.findOffset(segment.id(), Instant.ofEpochMilli(timeMicros / 1000))
+                .get();
+        if (!trace.isTimeLookupValid(timeMicros, offset)) {
+            // The lookup may skip truncated bytes, so the trace needs a start offset that is at least as recent.
+            checkState();
+            trace.checkTimeLookup(timeMicros, offset);
+        }
+        return offset;
     }
 
     /** Reads and checks a verifiable range, and returns how many of its bytes were still retained. */

@@ -31,6 +31,7 @@ public record Workload(
         double catchUpLimitMBps,
         double randomReadsPerSecond,
         double historyReadFraction,
+        double timeLookupsPerSecond,
         double retentionSeconds,
         double retentionExemptFraction,
         double longRetentionFraction,
@@ -81,6 +82,7 @@ public record Workload(
         checkNonNegative("catchUpLimitMBps", catchUpLimitMBps);
         checkNonNegative("randomReadsPerSecond", randomReadsPerSecond);
         checkFraction("historyReadFraction", historyReadFraction);
+        checkNonNegative("timeLookupsPerSecond", timeLookupsPerSecond);
         checkNonNegative("retentionSeconds", retentionSeconds);
         checkFraction("retentionExemptFraction", retentionExemptFraction);
         checkFraction("longRetentionFraction", longRetentionFraction);

@@ -155,7 +155,8 @@ class ReportMergerTest {
                         toMicros(sendSeconds + latencySeconds))));
         LoadSummary summary = new LoadSummary(
                 new Shard(containerId, 2), WINDOW, segment.getVerifiableLength(), sendLagMicros, 1, 0, 0);
-        ShardTrace trace = new ShardTrace(summary, List.of(segment), List.of(), List.of(), List.of(), violations);
+        ShardTrace trace =
+                new ShardTrace(summary, List.of(segment), List.of(), List.of(), List.of(), List.of(), violations);
         return new ShardResult(summary, TraceAnalyzer.analyzeTrace(trace, cluster), 0, 0, 0, violations.toSummary());
     }
 

@@ -23,7 +23,14 @@ class TraceFileTest {
         Path file = directory.resolve("trace");
 
         TraceFile.writeTrace(
-                new ShardTrace(summary, List.of(fixture.trace), List.of(tail), reads, List.of(), fixture.violations),
+                new ShardTrace(
+                        summary,
+                        List.of(fixture.trace),
+                        List.of(tail),
+                        reads,
+                        List.of(),
+                        List.of(),
+                        fixture.violations),
                 file);
         ShardTrace copy = TraceFile.readTrace(file, PreloadedBytes.NONE);
         copy.segments().getFirst().checkCompleteness();
