@@ -208,6 +208,18 @@ class S3ProtocolTest {
     }
 
     @Test
+    void acceptsOnlyEqualContentInRepeatedUnconditionalPut() {
+        String prefix = "x".repeat(200_000);
+        assertThat(fixture.putObject("key", prefix + "a")).isEqualTo(200);
+        assertThat(fixture.putObject("key", prefix + "a")).isEqualTo(412);
+        assertThat(Stream.of("a", "b", "", "aa")
+                        .map(suffix -> fixture.sendRequest("PUT", "/data/key", prefix + suffix)
+                                .statusCode()))
+                .containsExactly(200, 405, 405, 405);
+        assertThat(fixture.control.getStatistics().storedBytes()).isEqualTo(prefix.length() + 1);
+    }
+
+    @Test
     void refusesInvalidRequestsWithoutStoringAnything() {
         assertThat(fixture.sendRequest("GET", "/absent/key", "").body()).contains("<Code>NoSuchBucket</Code>");
         assertThat(fixture.getObject("absent").body()).contains("<Code>NoSuchKey</Code>");

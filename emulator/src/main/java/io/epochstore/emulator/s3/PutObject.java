@@ -6,8 +6,11 @@ import io.epochstore.emulator.statistics.EventLog;
 import io.epochstore.emulator.storage.Bucket;
 import io.epochstore.emulator.storage.ContentBuffer;
 import io.epochstore.emulator.storage.ObjectInfo;
+import io.epochstore.emulator.storage.ObjectReader;
 import io.epochstore.emulator.storage.Storage;
 import io.epochstore.emulator.storage.StorageFullException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.ReferenceCountUtil;
@@ -16,6 +19,7 @@ import java.io.IOException;
 /** PutObject. Nothing is reserved before the body is complete, so a stalled upload blocks no other request. */
 final class PutObject {
     private static final int MAX_KEY_BYTES = 1024;
+    private static final int COMPARISON_BYTES = 128 << 10;
 
     private final Storage storage;
     private final EventLog events;
@@ -74,13 +78,45 @@ final class PutObject {
     String createObject(Bucket bucket, RequestHead head, ContentBuffer content) throws IOException {
         ObjectInfo info = new ObjectInfo(head.key(), content.getSizeBytes(), System.currentTimeMillis());
         if (!bucket.createObject(info, content)) {
-            // S3 would overwrite here without the condition. A distinct error exposes a client that omits it.
-            S3Error error = head.headers().contains(HttpHeaderNames.IF_NONE_MATCH)
-                    ? S3Error.PRECONDITION_FAILED
-                    : S3Error.METHOD_NOT_ALLOWED;
-            throw new S3Exception(error, "key " + head.key() + " exists, and objects cannot be overwritten");
+            return Response.formatEntityTag(resolveConflict(bucket, head, content));
         }
         events.recordEvent(StoreEvent.Type.CREATED, head.client(), head.bucket(), head.key(), info.sizeBytes());
         return Response.formatEntityTag(info);
+    }
+
+    /**
+     * Returns the existing object if the request has no condition and repeats its content, as a retry or hedge does.
+     * S3 would also overwrite with other content. A distinct error exposes a client that omits the condition.
+     */
+    private static ObjectInfo resolveConflict(Bucket bucket, RequestHead head, ContentBuffer content)
+            throws IOException {
+        String message = "key " + head.key() + " exists, and objects cannot be overwritten";
+        if (head.headers().contains(HttpHeaderNames.IF_NONE_MATCH)) {
+            throw new S3Exception(S3Error.PRECONDITION_FAILED, message);
+        }
+        try (ObjectReader existing = bucket.openObject(head.key())) {
+            if (existing == null || !hasContent(existing, content)) {
+                throw new S3Exception(S3Error.METHOD_NOT_ALLOWED, message);
+            }
+            return existing.getInfo();
+        }
+    }
+
+    private static boolean hasContent(ObjectReader object, ContentBuffer content) throws IOException {
+        long sizeBytes = content.getSizeBytes();
+        if (object.getInfo().sizeBytes() != sizeBytes) {
+            return false;
+        }
+        ByteBuf stored = Unpooled.buffer();
+        ByteBuf received = Unpooled.buffer();
+        for (long position = 0; position < sizeBytes; position += COMPARISON_BYTES) {
+            int length = (int) Math.min(COMPARISON_BYTES, sizeBytes - position);
+            object.readBytes(position, length, stored.clear());
+            content.visitRange(position, length, received.clear()::writeBytes);
+            if (!stored.equals(received)) {
+                return false;
+            }
+        }
+        return true;
     }
 }
