@@ -57,27 +57,27 @@ public final class ContainerOptions {
     private Duration commitInterval = CommitSettings.DEFAULT.interval();
 
     public ContainerConfig createConfig() {
-        long directBytes = validateBudget("append-memory", appendBytes)
-                + validateBudget("recovery-memory", recoveryBytes)
-                + validateBudget("read-memory", readBytes)
-                + validateBudget("compaction-memory", compactionBytes);
-        checkArgument(
-                directBytes <= PlatformDependent.maxDirectMemory(),
-                "append-memory, recovery-memory, read-memory and compaction-memory total %s bytes, but -XX:MaxDirectMemorySize is %s; raise it in EPOCHSTORE_JAVA_OPTIONS",
-                directBytes,
-                PlatformDependent.maxDirectMemory());
+        validateBudget("append-memory", appendBytes);
+        validateBudget("recovery-memory", recoveryBytes);
+        validateBudget("read-memory", readBytes);
+        validateBudget("compaction-memory", compactionBytes);
         checkArgument(
                 blockCacheBytes <= Runtime.getRuntime().maxMemory() / 2,
                 "metadata-cache-memory of %s bytes exceeds half of the heap; raise -Xmx in EPOCHSTORE_JAVA_OPTIONS",
                 blockCacheBytes);
         return ContainerConfig.DEFAULT
-                .withMemory(new MemorySettings(appendBytes, recoveryBytes, readBytes, compactionBytes, blockCacheBytes))
+                .withMemory(new MemorySettings(PlatformDependent.maxDirectMemory(), appendBytes, recoveryBytes, readBytes, compactionBytes, blockCacheBytes))
                 .withCommit(CommitSettings.DEFAULT.withInterval(commitInterval));
     }
 
-    private static long validateBudget(String key, long sizeBytes) {
+    private static void validateBudget(String key, long sizeBytes) {
         checkArgument(
                 sizeBytes >= MIN_BUDGET_BYTES, "%s is %s bytes; the minimum is %s", key, sizeBytes, MIN_BUDGET_BYTES);
-        return sizeBytes;
+        checkArgument(
+                sizeBytes <= PlatformDependent.maxDirectMemory(),
+                "%s is %s bytes, but -XX:MaxDirectMemorySize is %s; raise it in EPOCHSTORE_JAVA_OPTIONS",
+                key,
+                sizeBytes,
+                PlatformDependent.maxDirectMemory());
     }
 }

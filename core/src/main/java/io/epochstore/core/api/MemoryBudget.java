@@ -1,5 +1,7 @@
 package io.epochstore.core.api;
 
+import com.google.common.math.LongMath;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -10,23 +12,46 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** An asynchronous first-in, first-out semaphore of bytes. Thread-safe. Futures complete on the releasing thread. */
+/**
+ * An asynchronous first-in, first-out semaphore of bytes, limited both by its own capacity and by its {@link MemoryPool}.
+ * Thread-safe. Futures complete on the releasing thread.
+ *
+ * <p>A budget without charges grants any request. A waiter therefore never depends on another budget for progress.
+ */
 public final class MemoryBudget {
+    private final MemoryPool pool;
     private final long capacityBytes;
-    private final Queue<Waiter> waiters = new ArrayDeque<>();
+    private final MemoryPool.Priority priority;
+    /** Elements are removed only under the pool's monitor. */
+    private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+    /** Guarded by the pool. */
     private long usedBytes;
 
-    public MemoryBudget(long capacityBytes) {
+    MemoryBudget(MemoryPool pool, long capacityBytes, MemoryPool.Priority priority) {
         checkArgument(capacityBytes > 0, "capacityBytes %s is not positive", capacityBytes);
+        this.pool = pool;
         this.capacityBytes = capacityBytes;
+        this.priority = priority;
+    }
+
+    /** Returns a budget that only {@code capacityBytes} limits. */
+    public static MemoryBudget createStandalone(long capacityBytes) {
+        return new MemoryPool(Long.MAX_VALUE, () -> 0).createBudget(capacityBytes, MemoryPool.Priority.NORMAL);
     }
 
     public long getCapacityBytes() {
         return capacityBytes;
     }
 
-    public synchronized long getUsedBytes() {
-        return usedBytes;
+    public long getUsedBytes() {
+        synchronized (pool) {
+            return usedBytes;
+        }
+    }
+
+    /** Returns how much both the budget and its pool can still grant, which is negative if either is overdrawn. */
+    public long getFreeBytes() {
+        return computeFreeBytes(0);
     }
 
     /**
@@ -36,9 +61,7 @@ public final class MemoryBudget {
     public CompletableFuture<Void> acquire(long bytes) {
         checkArgument(bytes >= 0, "bytes %s is negative", bytes);
         var waiter = new Waiter(bytes, new CompletableFuture<>());
-        synchronized (this) {
-            waiters.add(waiter);
-        }
+        waiters.add(waiter);
         grantWaiters();
         return waiter.granted();
     }
@@ -55,12 +78,15 @@ public final class MemoryBudget {
     }
 
     /** Charges {@code bytes} ahead of all waiters, unless usage would exceed the capacity plus {@code overdraftBytes}. */
-    public synchronized boolean tryAcquire(long bytes, long overdraftBytes) {
-        if (usedBytes > 0 && usedBytes + bytes - overdraftBytes > capacityBytes) {
-            return false;
+    public boolean tryAcquire(long bytes, long overdraftBytes) {
+        synchronized (pool) {
+            if (usedBytes > 0 && bytes > computeFreeBytes(overdraftBytes)) {
+                return false;
+            }
+            usedBytes += bytes;
+            pool.addCharge(bytes);
+            return true;
         }
-        usedBytes += bytes;
-        return true;
     }
 
     /** Returns a future that completes when the budget is not overdrawn. Charges nothing. */
@@ -69,14 +95,15 @@ public final class MemoryBudget {
     }
 
     public void release(long bytes) {
-        synchronized (this) {
+        synchronized (pool) {
             checkState(bytes >= 0 && bytes <= usedBytes, "released %s bytes of %s used", bytes, usedBytes);
             usedBytes -= bytes;
+            pool.addCharge(-bytes);
         }
-        grantWaiters();
+        pool.grantWaiters();
     }
 
-    private void grantWaiters() {
+    void grantWaiters() {
         for (Waiter waiter = pollGrantable(); waiter != null; waiter = pollGrantable()) {
             if (!waiter.granted().complete(null)) {
                 release(waiter.bytes());
@@ -84,11 +111,24 @@ public final class MemoryBudget {
         }
     }
 
-    private synchronized @Nullable Waiter pollGrantable() {
-        while (!waiters.isEmpty() && waiters.element().granted().isCancelled()) {
-            waiters.remove();
+    private long computeFreeBytes(long overdraftBytes) {
+        synchronized (pool) {
+            return Math.min(
+                    LongMath.saturatedAdd(capacityBytes - usedBytes, overdraftBytes),
+                    pool.getFreeBytes(priority, overdraftBytes));
         }
-        return !waiters.isEmpty() && tryAcquire(waiters.element().bytes(), 0) ? waiters.remove() : null;
+    }
+
+    private @Nullable Waiter pollGrantable() {
+        if (waiters.isEmpty()) {
+            return null;
+        }
+        synchronized (pool) {
+            while (!waiters.isEmpty() && waiters.element().granted().isCancelled()) {
+                waiters.remove();
+            }
+            return !waiters.isEmpty() && tryAcquire(waiters.element().bytes(), 0) ? waiters.remove() : null;
+        }
     }
 
     private record Waiter(long bytes, CompletableFuture<Void> granted) {}

@@ -1,5 +1,6 @@
 package io.epochstore.core.checkpoint;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.segment.EpochContext;
 import io.epochstore.core.segment.LiveChunk;
@@ -27,6 +28,7 @@ public final class Checkpointer implements AutoCloseable {
     private final Deque<Waiter> waiters = new ArrayDeque<>();
     private final OneShotTimer timer;
     private long unstartedBytes;
+    private final AtomicLong bufferedBytes = new AtomicLong();
     private int unpublishedCount;
     private boolean closed;
 
@@ -55,17 +57,19 @@ public final class Checkpointer implements AutoCloseable {
         unstarted.addLast(chunk);
         unstartedBytes += chunk.getHeader().sizeBytes();
         addedCount++;
+        bufferedBytes.addAndGet(closed ? 0 : chunk.getChargedBytes());
         startDueCheckpoints();
     }
 
-    /** Returns the size of the live log that no checkpoint covers yet. */
-    public long getUnstartedBytes() {
-        return unstartedBytes;
+    /** Returns the memory that a call of {@link #requestCheckpoint} would newly cover. Thread-safe. */
+    public long getBufferedBytes() {
+        return bufferedBytes.get();
     }
 
     /** Checkpoints the whole live log without waiting for a threshold. */
     public void requestCheckpoint() {
         requestedCount = addedCount;
+        bufferedBytes.set(0);
         startDueCheckpoints();
     }
 
@@ -84,6 +88,7 @@ public final class Checkpointer implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        bufferedBytes.set(0);
         timer.cancel();
     }
 
@@ -119,6 +124,7 @@ public final class Checkpointer implements AutoCloseable {
         } while (!unstarted.isEmpty()
                 && sizeBytes + unstarted.getFirst().getHeader().sizeBytes() <= settings.logBytes());
         unstartedBytes -= sizeBytes;
+        bufferedBytes.accumulateAndGet(unstarted.stream().mapToLong(LiveChunk::getChargedBytes).sum(), Math::min);
         return prefix;
     }
 

@@ -1,69 +1,74 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.api.MemoryBudget;
-import io.epochstore.runtime.Clock;
-import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * The node's append budget, and the early checkpoints that keep it from running out. Thread-safe.
  *
- * <p>Once half of the budget is used, a container checkpoints when it holds its equal share of what is still free.
+ * <p>Under pressure, only the container with the most buffered log checkpoints. That staggers the containers, so each
+ * checkpoint covers about twice an equal share of the memory.
  */
 final class AppendMemory {
-    private static final long NOTIFICATION_INTERVAL_NANOS =
-            Duration.ofMillis(200).toNanos();
+    /**
+     * There is pressure when the buffered log exceeds this multiple of the free memory. The threshold needs no rate
+     * estimate: at a higher rate, running checkpoints hold more memory, which leaves less free.
+     */
+    private static final int BUFFERED_TO_FREE_RATIO = 3;
 
-    /** Keeps checkpoints from becoming tiny when the budget is exhausted. */
-    private static final int MIN_FREE_DIVISOR = 8;
+    /** This fraction of the budget may always be buffered, so that overload does not make checkpoints tiny. */
+    private static final int MIN_BUFFERED_DIVISOR = 4;
+
+    /** A served container. Thread-safe. */
+    interface LogHolder {
+        /** Returns the memory charged for the live log for which no checkpoint is requested yet. */
+        long getBufferedBytes();
+
+        /** Makes the container call {@link #selectForCheckpoint} soon, even if it is idle. */
+        void schedulePressureCheck();
+    }
 
     private final MemoryBudget budget;
-    private final Clock clock;
-    private final Set<Runnable> listeners = new LinkedHashSet<>();
-    private long nextNotificationNanos;
+    private final List<LogHolder> holders = new CopyOnWriteArrayList<>();
 
-    AppendMemory(long capacityBytes, Clock clock) {
-        this.budget = new MemoryBudget(capacityBytes);
-        this.clock = clock;
-        this.nextNotificationNanos = clock.nanoTime();
+    AppendMemory(MemoryBudget budget) {
+        this.budget = budget;
     }
 
     MemoryBudget getBudget() {
         return budget;
     }
 
-    /** Registers a served container. Under pressure, {@code listener} runs even if that container is idle. */
-    synchronized void addPressureListener(Runnable listener) {
-        listeners.add(listener);
+    void addHolder(LogHolder holder) {
+        holders.add(holder);
     }
 
-    synchronized void removePressureListener(Runnable listener) {
-        listeners.remove(listener);
+    void removeHolder(LogHolder holder) {
+        holders.remove(holder);
     }
 
-    /** Returns whether a container that holds {@code logBytes} should checkpoint, and notifies the others if needed. */
-    boolean checkPressure(long logBytes) {
-        long capacityBytes = budget.getCapacityBytes();
-        long freeBytes = capacityBytes - budget.getUsedBytes();
-        if (freeBytes > capacityBytes / 2) {
-            return false;
+    int getServedContainerCount() {
+        return holders.size();
+    }
+
+    /** Returns the container that should checkpoint now, or empty if there is no pressure. */
+    Optional<LogHolder> selectForCheckpoint() {
+        LogHolder largest = null;
+        long largestBytes = 0;
+        long totalBytes = 0;
+        for (LogHolder holder : holders) {
+            long bufferedBytes = holder.getBufferedBytes();
+            totalBytes += bufferedBytes;
+            if (bufferedBytes > largestBytes) {
+                largest = holder;
+                largestBytes = bufferedBytes;
+            }
         }
-        takeDueListeners().forEach(Runnable::run);
-        return logBytes * getServedContainerCount() >= Math.max(freeBytes, capacityBytes / MIN_FREE_DIVISOR);
-    }
-
-    synchronized int getServedContainerCount() {
-        return listeners.size();
-    }
-
-    private synchronized List<Runnable> takeDueListeners() {
-        long nowNanos = clock.nanoTime();
-        if (nowNanos - nextNotificationNanos < 0) {
-            return List.of();
-        }
-        nextNotificationNanos = nowNanos + NOTIFICATION_INTERVAL_NANOS;
-        return List.copyOf(listeners);
+        long freeBytes = budget.getFreeBytes();
+        boolean hasPressure = totalBytes >= BUFFERED_TO_FREE_RATIO * freeBytes
+                && totalBytes >= (budget.getUsedBytes() + freeBytes) / MIN_BUFFERED_DIVISOR;
+        return hasPressure ? Optional.ofNullable(largest) : Optional.empty();
     }
 }

@@ -1,5 +1,8 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.api.MemoryPool;
+import io.epochstore.core.api.MemoryPool.Priority;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.api.Container;
@@ -17,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 /** The entry point of the module: owns a node's budgets and block cache, and creates its containers. */
 public final class ContainerRuntime implements ContainerFactory {
     private final NodeResources node;
+    private final MemoryPool memoryPool;
     private final int containerCount;
 
     /**
@@ -33,6 +37,10 @@ public final class ContainerRuntime implements ContainerFactory {
             ContainerConfig config) {
         MemorySettings memory = config.memory();
         this.containerCount = cluster.containerCount();
+        // An allocator without metrics leaves the pool with the charges alone.
+        this.memoryPool = new MemoryPool(
+                memory.poolBytes(),
+                allocator instanceof ByteBufAllocatorMetricProvider provider ? provider.metric()::usedDirectMemory : () -> 0);
         this.node = new NodeResources(
                 environment,
                 store,
@@ -40,10 +48,10 @@ public final class ContainerRuntime implements ContainerFactory {
                 cluster.clusterId(),
                 nodeId,
                 config,
-                new AppendMemory(memory.appendBytes(), environment.clock()),
-                new MemoryBudget(memory.recoveryBytes()),
-                new MemoryBudget(memory.readBytes()),
-                new MemoryBudget(memory.compactionBytes()),
+                new AppendMemory(memoryPool.createBudget(memory.appendBytes(), Priority.LOW)),
+                memoryPool.createBudget(memory.recoveryBytes(), Priority.NORMAL),
+                memoryPool.createBudget(memory.readBytes(), Priority.NORMAL),
+                memoryPool.createBudget(memory.compactionBytes(), Priority.NORMAL),
                 new BlockCache(memory.blockCacheBytes()),
                 new DeletionPacer(environment.clock()));
     }
@@ -62,6 +70,11 @@ public final class ContainerRuntime implements ContainerFactory {
     public CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch) {
         var store = new ContainerStore(node.store(), node.clusterId(), containerId);
         return node.environment().scheduler().fork("probe-epoch", () -> store.isSuperseded(epoch));
+    }
+
+    /** Returns the pool, to which the node adds the budgets of its network buffers. */
+    public MemoryPool getMemoryPool() {
+        return memoryPool;
     }
 
     @Override

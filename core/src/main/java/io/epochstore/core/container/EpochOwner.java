@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Connects the parts that serve one claimed epoch. Confined to the container's executor, except where stated. */
-final class EpochOwner implements CommitListener {
+final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final EpochContext context;
     private final AppendMemory appendMemory;
     private final LoadCounters load;
@@ -41,7 +41,6 @@ final class EpochOwner implements CommitListener {
     private final Checkpointer checkpointer;
     private final SuspectIntervalRecorder suspectIntervals;
     private final BackgroundWork background;
-    private final Runnable pressureListener;
     private final CompletableFuture<Void> journalFull = new CompletableFuture<>();
     private boolean processingScheduled;
 
@@ -76,12 +75,11 @@ final class EpochOwner implements CommitListener {
         var host = new EpochMaintenanceHost(context, versions, publisher, checkpointer, submitCommand);
         suspectIntervals = new SuspectIntervalRecorder(context, host, commitClock);
         background = new BackgroundWork(node, context, host, retentionPaused);
-        pressureListener = () -> context.executor().execute(this::checkpointUnderPressure);
     }
 
     /** Starts background work. The inherited log is checkpointed at once, so that frequent moves cannot accumulate it. */
     void start() {
-        appendMemory.addPressureListener(pressureListener);
+        appendMemory.addHolder(this);
         state.getSnapshot().log().forEach(checkpointer::addChunk);
         checkpointer.requestCheckpoint();
         publisher.publishNow();
@@ -155,6 +153,16 @@ final class EpochOwner implements CommitListener {
         checkpointer.requestCheckpoint();
     }
 
+    @Override
+    public long getBufferedBytes() {
+        return checkpointer.getBufferedBytes();
+    }
+
+    @Override
+    public void schedulePressureCheck() {
+        context.executor().execute(this::checkpointUnderPressure);
+    }
+
     /** Stops applying commands and starting checkpoints, and returns the commands that were not applied. */
     List<Command<?>> stopAccepting() {
         checkpointer.close();
@@ -169,7 +177,7 @@ final class EpochOwner implements CommitListener {
 
     /** Fails all commands and subscriptions, and releases the epoch's memory. The caller cancels its tasks. */
     void close(ContainerException refusal) {
-        appendMemory.removePressureListener(pressureListener);
+        appendMemory.removeHolder(this);
         checkpointer.close();
         publisher.close();
         commands.close(refusal);
@@ -184,9 +192,15 @@ final class EpochOwner implements CommitListener {
         }
     }
 
+    /** The selected container decides again on its own executor, so concurrent selections cause one checkpoint. */
     private void checkpointUnderPressure() {
-        if (appendMemory.checkPressure(checkpointer.getUnstartedBytes())) {
-            checkpointer.requestCheckpoint();
-        }
+        appendMemory.selectForCheckpoint().ifPresent(selected -> {
+            if (selected.equals(this)) {
+                checkpointer.requestCheckpoint();
+                checkpointUnderPressure();
+            } else {
+                selected.schedulePressureCheck();
+            }
+        });
     }
 }

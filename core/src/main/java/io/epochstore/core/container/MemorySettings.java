@@ -1,8 +1,9 @@
 package io.epochstore.core.container;
 
 /**
- * The node-wide memory budgets. They are separate, so that no kind of work can starve another.
+ * The node-wide memory limits. The budgets for direct memory share one pool, which may be smaller than their sum.
  *
+ * @param poolBytes all direct memory
  * @param appendBytes requests and log chunks, from arrival to checkpoint
  * @param recoveryBytes inherited log chunks that checkpoints read back
  * @param readBytes the read-ahead of range reads and tail catch-ups
@@ -10,11 +11,11 @@ package io.epochstore.core.container;
  * @param blockCacheBytes table blocks, on the heap
  */
 public record MemorySettings(
-        long appendBytes, long recoveryBytes, long readBytes, long compactionBytes, long blockCacheBytes) {
+        long poolBytes, long appendBytes, long recoveryBytes, long readBytes, long compactionBytes, long blockCacheBytes) {
     public static final MemorySettings DEFAULT =
-            new MemorySettings(704 << 20, 128 << 20, 224 << 20, 192 << 20, 128 << 20);
+            new MemorySettings(1280 << 20, 960 << 20, 128 << 20, 224 << 20, 192 << 20, 128 << 20);
 
     public MemorySettings withAppendBytes(long newAppendBytes) {
-        return new MemorySettings(newAppendBytes, recoveryBytes, readBytes, compactionBytes, blockCacheBytes);
+        return new MemorySettings(poolBytes, newAppendBytes, recoveryBytes, readBytes, compactionBytes, blockCacheBytes);
     }
 }

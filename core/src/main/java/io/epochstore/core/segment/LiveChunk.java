@@ -43,6 +43,11 @@ public final class LiveChunk {
         return header;
     }
 
+    /** Returns what the chunk holds of the append budget while its bytes are in memory. */
+    public long getChargedBytes() {
+        return chargedBytes;
+    }
+
     /** Returns a reference to the bytes, which the caller closes, or empty if they are not in memory. */
     public synchronized Optional<LogChunk> retainContent() {
         if (content != null) {

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
-    private final MemoryBudget budget = new MemoryBudget(100);
+    private final MemoryBudget budget = MemoryBudget.createStandalone(100);
 
     @Test
     void grantsWaitersInOrderAndSkipsCancelledOnes() {

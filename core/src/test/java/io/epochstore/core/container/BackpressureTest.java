@@ -47,7 +47,7 @@ class BackpressureTest {
         ContainerConfig config = ContainerConfig.DEFAULT
                 .withCommit(new CommitSettings(Duration.ZERO, 1, 1, 12, 1 << 20, 100))
                 .withCheckpoint(new CheckpointSettings(25_000, 128, Duration.ofSeconds(15), 1 << 20, 4))
-                .withMemory(new MemorySettings(1 << 20, 25_000, 1 << 20, 1 << 20, 1 << 20));
+                .withMemory(new MemorySettings(1 << 30, 1 << 20, 25_000, 1 << 20, 1 << 20, 1 << 20));
         runScenario(config, cluster -> {
             Container first = cluster.openContainer("a");
             Writer writer = cluster.createSegment(first, "truck");
@@ -102,12 +102,12 @@ class BackpressureTest {
     void memoryPressureCheckpointsIdleContainer() {
         runScenario(SMALL_BUDGET, cluster -> {
             Container idle = cluster.openContainer("a");
-            cluster.await(startAppends(cluster, idle, cluster.createSegment(idle, "truck"), 4)
+            cluster.await(startAppends(cluster, idle, cluster.createSegment(idle, "truck"), 7)
                     .getLast());
             Container active = cluster.createContainer("a", 0);
             cluster.await(active.open(TakeoverHint.NONE));
             Writer writer = cluster.createSegment(active, "other");
-            assertThat(idle.getStatus().backlog().liveLogBytes()).isGreaterThan(40_000);
+            assertThat(idle.getStatus().backlog().liveLogBytes()).isGreaterThan(70_000);
 
             cluster.append(active, writer.newAppend(1, PAYLOAD));
             cluster.sleepMillis(3000);

@@ -31,7 +31,7 @@ class SegmentReaderTest {
     /** Serves computed bytes in fragments of 100. Raising {@code generation} moves them all, as compaction does. */
     private static final class FakeSource implements ReadSource {
         private final TrackingAllocator allocator = new TrackingAllocator();
-        private final MemoryBudget budget = new MemoryBudget(2000);
+        private final MemoryBudget budget = MemoryBudget.createStandalone(2000);
         private final Environment environment;
         private int generation;
         private boolean dataLost;

@@ -13,7 +13,9 @@ import java.lang.foreign.MemorySegment;
 /** Reserves memory through the C library. The JDK's allocators zero every page at once and cannot ask for huge pages. */
 @SuppressWarnings("restricted") // The JVM options of a node enable native access.
 final class NativeMemory {
-    private static final long HUGE_PAGE_BYTES = 2 << 20;
+    static final long HUGE_PAGE_BYTES = 2 << 20;
+
+    private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
 
     private NativeMemory() {}
@@ -26,14 +28,26 @@ final class NativeMemory {
         checkState(!address.equals(MemorySegment.NULL), "cannot reserve %s bytes of native memory", alignedBytes);
         if ("Linux".equals(StandardSystemProperty.OS_NAME.value())) {
             // A kernel without transparent huge pages refuses the advice, and the region then has ordinary pages.
-            var _ = callFunction(
-                    "madvise",
-                    FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT),
-                    address,
-                    alignedBytes,
-                    MADV_HUGEPAGE);
+            adviseKernel(address.reinterpret(alignedBytes), MADV_HUGEPAGE);
         }
         return address.reinterpret(sizeBytes);
+    }
+
+    /** Returns {@code pages} to the operating system. They stay usable, but lose their content. */
+    static void discardPages(MemorySegment pages) {
+        adviseKernel(pages, MADV_DONTNEED);
+    }
+
+    /** Returns the free memory of the C heap to the operating system. Only glibc retains it, and has this function. */
+    static void trimHeap() {
+        if (Linker.nativeLinker().defaultLookup().find("malloc_trim").isPresent()) {
+            var _ = callFunction("malloc_trim", FunctionDescriptor.of(JAVA_INT, JAVA_LONG), 0L);
+        }
+    }
+
+    private static void adviseKernel(MemorySegment pages, int advice) {
+        var _ = callFunction(
+                "madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT), pages, pages.byteSize(), advice);
     }
 
     private static Object callFunction(String name, FunctionDescriptor descriptor, Object... arguments) {

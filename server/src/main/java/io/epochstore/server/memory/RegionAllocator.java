@@ -1,47 +1,65 @@
 package io.epochstore.server.memory;
 
+import io.epochstore.server.memory.FreeRanges.Range;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetric;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.buffer.UnpooledUnsafeDirectByteBuf;
 import io.netty.util.internal.PlatformDependent;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.util.OptionalInt;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Takes large direct buffers of fixed capacity, such as log chunks and GET responses, from one region of huge pages.
+ * Takes direct buffers of fixed capacity, such as payloads, log chunks and GET responses, from one region of huge pages.
  * Thread-safe.
  *
  * <p>Netty's pool frees a chunk as soon as it is empty and does not pool buffers above 4 MiB, so checkpoints and
- * compactions would keep faulting in and zeroing new memory. The region is never freed. A buffer that finds no
- * contiguous space in it comes from the fallback allocator, so the region's fragmentation cannot fail an allocation.
+ * compactions would keep faulting in and zeroing new memory. The region keeps its free pages resident instead. A buffer
+ * that finds no contiguous space in it comes from the fallback allocator, so fragmentation cannot fail an allocation.
+ *
+ * <p>The two allocators peak at different times. When together they keep more than the limit resident, their unused
+ * memory is returned to the operating system.
  */
-public final class RegionAllocator extends AbstractByteBufAllocator {
-    static final int PAGE_BYTES = 16 << 10;
+public final class RegionAllocator extends AbstractByteBufAllocator implements ByteBufAllocatorMetricProvider {
+    /** Trimming the C heap takes milliseconds, so it must gain at least this much. */
+    private static final long MIN_TRIM_BYTES = 32 << 20;
 
-    /** Limits the space that rounding to pages wastes to a fifth. */
-    static final int MIN_BUFFER_BYTES = 4 * PAGE_BYTES;
-
-    private final MemorySegment region;
-    private final PageBitmap pages;
+    private final long limitBytes;
+    private final Region region;
     private final ByteBufAllocator fallback;
+    private final ByteBufAllocatorMetric fallbackMetric;
+    /** The fallback's peak since the last trim. The C library may keep all of it resident. */
+    private final AtomicLong fallbackPeakBytes = new AtomicLong();
 
     /**
-     * Reserves {@code regionBytes} of address space until the process exits.
+     * Reserves {@code limitBytes} of address space until the process exits.
      *
-     * @param fallback also allocates all small, growable and heap buffers
+     * @param fallback one of Netty's allocators; it also allocates all growable and heap buffers
      */
-    public RegionAllocator(long regionBytes, ByteBufAllocator fallback) {
+    public RegionAllocator(long limitBytes, ByteBufAllocator fallback) {
         super(/* preferDirect= */ true);
-        this.region = NativeMemory.reserveRegion(regionBytes);
-        this.pages = new PageBitmap(Math.toIntExact(regionBytes / PAGE_BYTES));
+        this.limitBytes = limitBytes;
+        this.region = new Region(limitBytes);
         this.fallback = fallback;
+        this.fallbackMetric = ((ByteBufAllocatorMetricProvider) fallback).metric();
     }
 
-    /** Returns the part of the region that unreleased buffers occupy. */
-    public long getUsedRegionBytes() {
-        return (long) pages.countAllocatedPages() * PAGE_BYTES;
+    /** The direct memory in use consists of the region's unreleased buffers and of all that the fallback holds. */
+    @Override
+    public ByteBufAllocatorMetric metric() {
+        return new ByteBufAllocatorMetric() {
+            @Override
+            public long usedHeapMemory() {
+                return fallbackMetric.usedHeapMemory();
+            }
+
+            @Override
+            public long usedDirectMemory() {
+                return region.getUsedBytes() + fallbackMetric.usedDirectMemory();
+            }
+        };
     }
 
     @Override
@@ -56,31 +74,43 @@ public final class RegionAllocator extends AbstractByteBufAllocator {
 
     @Override
     protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
-        if (initialCapacity >= MIN_BUFFER_BYTES && initialCapacity == maxCapacity && PlatformDependent.hasUnsafe()) {
-            int pageCount = Math.ceilDiv(initialCapacity, PAGE_BYTES);
-            OptionalInt firstPage = pages.allocateRun(pageCount);
-            if (firstPage.isPresent()) {
-                MemorySegment run = region.asSlice((long) firstPage.getAsInt() * PAGE_BYTES, initialCapacity);
-                return new RegionBuffer(run.asByteBuffer(), firstPage.getAsInt(), pageCount).clear();
-            }
+        Optional<Range> range = initialCapacity == maxCapacity && PlatformDependent.hasUnsafe()
+                ? region.allocateRange(initialCapacity)
+                : Optional.empty();
+        ByteBuf buffer = range.isPresent()
+                ? new RegionBuffer(range.get(), initialCapacity).clear()
+                : fallback.directBuffer(initialCapacity, maxCapacity);
+        limitResidentMemory();
+        return buffer;
+    }
+
+    private void limitResidentMemory() {
+        long fallbackBytes = fallbackMetric.usedDirectMemory();
+        long peakBytes = fallbackPeakBytes.get();
+        if (fallbackBytes > peakBytes) {
+            peakBytes = fallbackPeakBytes.accumulateAndGet(fallbackBytes, Math::max);
         }
-        return fallback.directBuffer(initialCapacity, maxCapacity);
+        if (region.getResidentBytes() + peakBytes <= limitBytes) {
+            return;
+        }
+        if (peakBytes - fallbackBytes >= MIN_TRIM_BYTES && fallbackPeakBytes.compareAndSet(peakBytes, fallbackBytes)) {
+            NativeMemory.trimHeap();
+        }
+        region.discardFreePages(limitBytes - fallbackPeakBytes.get());
     }
 
     private final class RegionBuffer extends UnpooledUnsafeDirectByteBuf {
-        private final int firstPage;
-        private final int pageCount;
+        private final Range range;
 
-        RegionBuffer(ByteBuffer memory, int firstPage, int pageCount) {
-            super(RegionAllocator.this, memory, memory.capacity());
-            this.firstPage = firstPage;
-            this.pageCount = pageCount;
+        RegionBuffer(Range range, int capacity) {
+            super(RegionAllocator.this, region.sliceMemory(range, capacity), capacity);
+            this.range = range;
         }
 
         @Override
         protected void deallocate() {
             super.deallocate();
-            pages.freeRun(firstPage, pageCount);
+            region.freeRange(range);
         }
     }
 }

@@ -13,7 +13,7 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory {
     private final MemoryBudget budget;
 
     PartialRequestLimiter(long capacityBytes) {
-        this.budget = new MemoryBudget(capacityBytes);
+        this.budget = MemoryBudget.createStandalone(capacityBytes);
     }
 
     @Override

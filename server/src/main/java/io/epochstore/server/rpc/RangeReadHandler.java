@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc;
 
+import io.epochstore.core.api.MemoryPool;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 
 import io.epochstore.core.api.MemoryBudget;
@@ -34,11 +35,11 @@ final class RangeReadHandler {
     private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
 
     /** Bytes that have left their container and await a client. */
-    private final MemoryBudget sendBudget = new MemoryBudget(SEND_BUDGET_BYTES);
+    private final MemoryBudget sendBudget;
 
-    RangeReadHandler(Scheduler scheduler) {
-
+    RangeReadHandler(Scheduler scheduler, MemoryPool memoryPool) {
         this.scheduler = scheduler;
+        this.sendBudget = memoryPool.createBudget(SEND_BUDGET_BYTES, MemoryPool.Priority.HIGH);
     }
 
     void startRead(RequestRouter router, ReadRequest request, StreamObserver<PayloadResponse> observer) {

@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc;
 
+import io.epochstore.core.api.MemoryPool;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 import static io.epochstore.server.rpc.Calls.completeCall;
 
@@ -60,10 +61,11 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     private final EventLoops eventLoops;
     private final RangeReadHandler rangeReads;
     private final PausedStreams pausedAppendStreams = new PausedStreams();
-    private final MemoryBudget subscriptionSendBudget = new MemoryBudget(SUBSCRIPTION_SEND_BYTES);
+    private final MemoryBudget subscriptionSendBudget;
 
     public SegmentService(
             RequestRouter router,
+            MemoryPool memoryPool,
             MemoryBudget appendBudget,
             ByteBufAllocator allocator,
             EventLoops eventLoops,
@@ -72,7 +74,8 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         this.appendBudget = appendBudget;
         this.allocator = allocator;
         this.eventLoops = eventLoops;
-        this.rangeReads = new RangeReadHandler(scheduler);
+        this.rangeReads = new RangeReadHandler(scheduler, memoryPool);
+        this.subscriptionSendBudget = memoryPool.createBudget(SUBSCRIPTION_SEND_BYTES, MemoryPool.Priority.HIGH);
     }
 
     /** Binds the generated methods, except that those with segment data get marshallers that keep it off the heap. */

@@ -1,6 +1,7 @@
 package io.epochstore.server.memory;
 
-import static io.epochstore.server.memory.RegionAllocator.MIN_BUFFER_BYTES;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class RegionAllocatorTest {
     private static final int REGION_BYTES = 4 << 20;
+    private static final int BUFFER_BYTES = 1000;
 
     private final UnpooledByteBufAllocator fallback = new UnpooledByteBufAllocator(true);
     private final RegionAllocator allocator = new RegionAllocator(REGION_BYTES, fallback);
@@ -29,7 +31,7 @@ class RegionAllocatorTest {
 
     @AfterEach
     void checkForLeaks() {
-        assertThat(allocator.getUsedRegionBytes()).isZero();
+        assertThat(getUsedRegionBytes()).isZero();
         assertThat(fallback.metric().usedDirectMemory()).isZero();
     }
 
@@ -47,14 +49,14 @@ class RegionAllocatorTest {
         }
         live.forEach(Allocation::verifyAndRelease);
         ByteBuf whole = allocateFixed(REGION_BYTES);
-        assertThat(allocator.getUsedRegionBytes()).isEqualTo(REGION_BYTES);
+        assertThat(getUsedRegionBytes()).isEqualTo(REGION_BYTES);
         whole.release();
     }
 
     @Test
     void fragmentedRegionUsesFallback() {
         ByteBuf low = allocateFixed(REGION_BYTES / 2);
-        ByteBuf middle = allocateFixed(MIN_BUFFER_BYTES);
+        ByteBuf middle = allocateFixed(BUFFER_BYTES);
         low.release();
         ByteBuf large = allocateFixed(REGION_BYTES / 2 + 1);
         assertThat(fallback.metric().usedDirectMemory()).isEqualTo(large.capacity());
@@ -68,9 +70,9 @@ class RegionAllocatorTest {
         long address = buffer.memoryAddress();
         ByteBuf slice = buffer.retainedSlice(0, 1);
         buffer.release();
-        assertThat(allocator.getUsedRegionBytes()).isEqualTo(REGION_BYTES);
+        assertThat(getUsedRegionBytes()).isEqualTo(REGION_BYTES);
         slice.release();
-        ByteBuf successor = allocateFixed(MIN_BUFFER_BYTES);
+        ByteBuf successor = allocateFixed(BUFFER_BYTES);
         assertThat(successor.memoryAddress()).isEqualTo(address);
         assertThatThrownBy(() -> buffer.getByte(0)).isInstanceOf(IllegalReferenceCountException.class);
         successor.release();
@@ -78,9 +80,35 @@ class RegionAllocatorTest {
 
     @Test
     void growableBufferUsesFallback() {
-        ByteBuf buffer = allocator.buffer(MIN_BUFFER_BYTES).writeZero(2 * MIN_BUFFER_BYTES);
-        assertThat(allocator.getUsedRegionBytes()).isZero();
+        ByteBuf buffer = allocator.buffer(BUFFER_BYTES).writeZero(2 * BUFFER_BYTES);
+        assertThat(getUsedRegionBytes()).isZero();
         buffer.release();
+    }
+
+    /** Linux fills a discarded page with zeros, while a retained one keeps its content. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void growthOfFallbackDiscardsOnlyFreePages() {
+        ByteBuf live = allocateFixed(REGION_BYTES / 2).writeByte(1);
+        allocateFixed(REGION_BYTES / 2).writeByte(2).release();
+        assertThat(readFirstFreeByte()).isEqualTo(2);
+
+        allocator.buffer(REGION_BYTES).release();
+
+        assertThat(readFirstFreeByte()).isZero();
+        assertThat(live.getByte(0)).isOne();
+        live.release();
+    }
+
+    private int readFirstFreeByte() {
+        ByteBuf buffer = allocateFixed(1);
+        int value = buffer.getByte(0);
+        buffer.release();
+        return value;
+    }
+
+    private long getUsedRegionBytes() {
+        return allocator.metric().usedDirectMemory() - fallback.metric().usedDirectMemory();
     }
 
     private ByteBuf allocateFixed(int capacity) {

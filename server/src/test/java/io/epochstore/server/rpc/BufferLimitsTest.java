@@ -40,7 +40,7 @@ class BufferLimitsTest {
 
     @Test
     void unsentDataOfManyStalledStreamsIsBounded() {
-        var budget = new MemoryBudget(1000);
+        var budget = MemoryBudget.createStandalone(1000);
         List<SendAccount> accounts =
                 Stream.generate(() -> new SendAccount(budget)).limit(100).toList();
         accounts.forEach(account -> IntStream.range(0, 20).forEach(_ -> account.tryCharge(100)));
