@@ -17,11 +17,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** Composes one pack or segment chunk from buffers, copying only small ones, and uploads it. Not thread-safe. */
+/** Composes one pack or segment chunk from buffers, without copying them, and uploads it. Not thread-safe. */
 public final class ChunkBuilder implements AutoCloseable {
-    /** Slices below this mean size cost more as components of a buffer and of a system call than their copy does. */
-    private static final int MIN_MEAN_SLICE_BYTES = 2048;
-
     private final ContainerStore store;
     private final ChunkKey key;
     private final ByteBufAllocator allocator;
@@ -41,7 +38,7 @@ public final class ChunkBuilder implements AutoCloseable {
     /**
      * Adds an extent and returns its location. A segment chunk takes exactly one.
      *
-     * @param slices the extent's bytes in order; borrowed, since the builder takes its own references
+     * @param slices the extent's bytes in order; the builder takes its own references, and their indexes must not change
      */
     public ChunkExtent addExtent(long segmentId, long startOffset, List<ByteBuf> slices) {
         checkState(!finished, "chunk %s already has its footer", key);
@@ -90,16 +87,10 @@ public final class ChunkBuilder implements AutoCloseable {
 
     /** Adds the raw bytes of {@code extent}, and returns the CRC32C of each block. This is the only pass over them. */
     private int[] addBlocks(ChunkExtent extent, List<ByteBuf> slices) {
-        int firstIndex = components.size();
-        if (extent.length() / slices.size() < MIN_MEAN_SLICE_BYTES) {
-            ByteBuf copy = allocator.buffer(extent.length(), extent.length());
-            components.add(copy);
-            slices.forEach(slice -> copy.writeBytes(slice, slice.readerIndex(), slice.readableBytes()));
-        } else {
-            slices.forEach(slice -> components.add(slice.slice().retain()));
+        for (ByteBuf slice : slices) {
+            components.add(slice.retain());
         }
-        int[] blockCrc32cs = BlockChecksums.computeBlockCrc32cs(
-                components.subList(firstIndex, components.size()), extent.getBlockCount());
+        int[] blockCrc32cs = BlockChecksums.computeBlockCrc32cs(slices, extent.getBlockCount());
         for (int index = 0; index < blockCrc32cs.length; index++) {
             objectChecksum.addPart(
                     blockCrc32cs[index], extent.getBlockPosition(index + 1) - extent.getBlockPosition(index));

@@ -1,5 +1,6 @@
 package io.epochstore.core.metadata;
 
+import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
@@ -52,8 +53,16 @@ public record TimeIndex(List<Sample> samples) {
     private static List<Sample> downsample(List<Sample> samples) {
         long firstTimeMillis = samples.getFirst().timeMillis;
         long intervalMillis = (samples.getLast().timeMillis - firstTimeMillis) / MAX_SAMPLES + 1;
-        SortedMap<Long, Sample> lastByInterval = new TreeMap<>();
-        samples.forEach(sample -> lastByInterval.put((sample.timeMillis - firstTimeMillis) / intervalMillis, sample));
-        return List.copyOf(lastByInterval.values());
+        List<Sample> kept = new ArrayList<>(MAX_SAMPLES);
+        long intervalEndMillis = firstTimeMillis;
+        for (Sample sample : samples) {
+            if (sample.timeMillis < intervalEndMillis) {
+                kept.removeLast();
+            } else {
+                intervalEndMillis = sample.timeMillis + intervalMillis - (sample.timeMillis - firstTimeMillis) % intervalMillis;
+            }
+            kept.add(sample);
+        }
+        return kept;
     }
 }

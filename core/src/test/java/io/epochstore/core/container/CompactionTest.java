@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import java.nio.charset.StandardCharsets;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -153,6 +154,28 @@ class CompactionTest {
             assertThat(cluster.findKeys("/segment/")).isEmpty();
             cluster.sleepMillis(120_000);
             assertThat(cluster.findKeys("/pack/")).isEmpty();
+        });
+    }
+
+    @Test
+    void expiredBytesAreDeletedWithoutWaitingForRetainedOnes() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            List<Writer> writers = createSegments(cluster, container, 2);
+            cluster.await(container.setRetention(writers.getFirst().segmentId(), new RetentionPolicy(60_000, 0)));
+            // The first checkpoint finds the policy in the log, and the second in the tables.
+            for (int sequence = 1; sequence <= 2; sequence++) {
+                cluster.append(container, writers.getFirst().newAppend(sequence, "expired"));
+                cluster.append(container, writers.getLast().newAppend(sequence, "retained"));
+                cluster.await(container.checkpointNow());
+            }
+
+            cluster.sleepMillis(150_000);
+
+            assertThat(cluster.findKeys("/pack/"))
+                    .map(key -> new String(cluster.getObjects().get(key), StandardCharsets.ISO_8859_1))
+                    .hasSize(2)
+                    .allMatch(pack -> pack.contains("retained") && !pack.contains("expired"));
         });
     }
 
