@@ -89,7 +89,13 @@ public final class Node implements AutoCloseable {
         var peerService = new PeerService(host, adminService, coordinator, scheduler);
         var routingService = new RoutingService(clusterId, coordinator, routingTable);
         this.services = List.of(
-                new SegmentService(router, containers.getMemoryPool(), containers.getAppendBudget(), allocator, eventLoops, scheduler),
+                new SegmentService(
+                        router,
+                        containers.getMemoryPool(),
+                        containers.getAppendBudget(),
+                        allocator,
+                        eventLoops,
+                        scheduler),
                 adminService,
                 routingService,
                 peerService);

@@ -66,7 +66,13 @@ public final class ContainerOptions {
                 "metadata-cache-memory of %s bytes exceeds half of the heap; raise -Xmx in EPOCHSTORE_JAVA_OPTIONS",
                 blockCacheBytes);
         return ContainerConfig.DEFAULT
-                .withMemory(new MemorySettings(PlatformDependent.maxDirectMemory(), appendBytes, recoveryBytes, readBytes, compactionBytes, blockCacheBytes))
+                .withMemory(new MemorySettings(
+                        PlatformDependent.maxDirectMemory(),
+                        appendBytes,
+                        recoveryBytes,
+                        readBytes,
+                        compactionBytes,
+                        blockCacheBytes))
                 .withCommit(CommitSettings.DEFAULT.withInterval(commitInterval));
     }
 

@@ -1,15 +1,14 @@
 package io.epochstore.core.api;
 
-import com.google.common.math.LongMath;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.math.LongMath;
 import io.epochstore.runtime.Scheduler;
-import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**

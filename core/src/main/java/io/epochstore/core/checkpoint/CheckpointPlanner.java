@@ -76,7 +76,8 @@ record CheckpointPlanner(EpochContext context, VersionSet versions, int segmentC
         SortedMap<Integer, List<SegmentRun>> groups = new TreeMap<>();
         for (SegmentRun run : runs) {
             RetentionPolicy policy = policies.getOrDefault(run.getStart().segmentId(), RetentionPolicy.KEEP_ALL);
-            groups.computeIfAbsent(classifyLifetime(policy), _ -> new ArrayList<>()).add(run);
+            groups.computeIfAbsent(classifyLifetime(policy), _ -> new ArrayList<>())
+                    .add(run);
         }
         return groups.values();
     }

@@ -1,35 +1,20 @@
 package io.epochstore.core.checkpoint;
 
 import com.google.common.collect.Lists;
-import io.epochstore.core.checkpoint.CheckpointPlanner.PlannedChunk;
-import io.netty.buffer.Unpooled;
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
-
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.checkpoint.CheckpointPlanner.PlannedChunk;
 import io.epochstore.core.chunk.ChunkBuilder;
-import io.epochstore.core.chunk.ChunkExtent;
 import io.epochstore.core.layout.ChunkKey;
-import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.PackKey;
 import io.epochstore.core.layout.Parallel;
-import io.epochstore.core.log.LogChunk;
-import io.epochstore.core.log.LogReader;
-import io.epochstore.core.log.SegmentOperations;
 import io.epochstore.core.metadata.ExtentRow;
 import io.epochstore.core.metadata.PackRow;
-import io.epochstore.core.metadata.TimeIndex;
 import io.epochstore.core.segment.EpochContext;
 import io.epochstore.core.segment.LiveChunk;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** Writes the payloads of consecutive log chunks as packs and a segment chunk for each hot segment. Thread-safe. */
 final class CheckpointUploader {
@@ -100,7 +85,8 @@ final class CheckpointUploader {
                         ? List.of(contents.copyRun(run, copies))
                         : contents.sliceRun(run);
                 SegmentOffset start = run.getStart();
-                extents.add(ExtentRow.of(builder.addExtent(start.segmentId(), start.offset(), slices), run.createTimeIndex()));
+                extents.add(ExtentRow.of(
+                        builder.addExtent(start.segmentId(), start.offset(), slices), run.createTimeIndex()));
             }
             return new UploadedChunk(chunk.key(), builder.uploadChunk(), extents);
         } finally {

@@ -1,6 +1,5 @@
 package io.epochstore.core.checkpoint;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.segment.EpochContext;
 import io.epochstore.core.segment.LiveChunk;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides when to checkpoint, and passes checkpoints to the publisher in log order. Confined to the epoch's executor.
@@ -124,7 +124,8 @@ public final class Checkpointer implements AutoCloseable {
         } while (!unstarted.isEmpty()
                 && sizeBytes + unstarted.getFirst().getHeader().sizeBytes() <= settings.logBytes());
         unstartedBytes -= sizeBytes;
-        bufferedBytes.accumulateAndGet(unstarted.stream().mapToLong(LiveChunk::getChargedBytes).sum(), Math::min);
+        bufferedBytes.accumulateAndGet(
+                unstarted.stream().mapToLong(LiveChunk::getChargedBytes).sum(), Math::min);
         return prefix;
     }
 

@@ -78,7 +78,8 @@ final class SegmentRun {
     TimeIndex createTimeIndex() {
         List<TimeIndex.Sample> samples = new ArrayList<>(sections.size());
         for (SegmentOperations section : sections) {
-            samples.add(new TimeIndex.Sample(section.getEndOffset(), section.header().commitTimeMillis()));
+            samples.add(new TimeIndex.Sample(
+                    section.getEndOffset(), section.header().commitTimeMillis()));
         }
         return new TimeIndex(samples);
     }

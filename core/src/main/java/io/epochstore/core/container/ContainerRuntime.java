@@ -1,13 +1,12 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.api.MemoryPool;
-import io.epochstore.core.api.MemoryPool.Priority;
-import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.api.MemoryPool;
+import io.epochstore.core.api.MemoryPool.Priority;
 import io.epochstore.core.gc.DeletionPacer;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
@@ -15,6 +14,7 @@ import io.epochstore.core.table.BlockCache;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.util.concurrent.CompletableFuture;
 
 /** The entry point of the module: owns a node's budgets and block cache, and creates its containers. */
@@ -40,7 +40,9 @@ public final class ContainerRuntime implements ContainerFactory {
         // An allocator without metrics leaves the pool with the charges alone.
         this.memoryPool = new MemoryPool(
                 memory.poolBytes(),
-                allocator instanceof ByteBufAllocatorMetricProvider provider ? provider.metric()::usedDirectMemory : () -> 0);
+                allocator instanceof ByteBufAllocatorMetricProvider provider
+                        ? provider.metric()::usedDirectMemory
+                        : () -> 0);
         this.node = new NodeResources(
                 environment,
                 store,

@@ -11,11 +11,17 @@ package io.epochstore.core.container;
  * @param blockCacheBytes table blocks, on the heap
  */
 public record MemorySettings(
-        long poolBytes, long appendBytes, long recoveryBytes, long readBytes, long compactionBytes, long blockCacheBytes) {
+        long poolBytes,
+        long appendBytes,
+        long recoveryBytes,
+        long readBytes,
+        long compactionBytes,
+        long blockCacheBytes) {
     public static final MemorySettings DEFAULT =
             new MemorySettings(1280 << 20, 960 << 20, 128 << 20, 224 << 20, 192 << 20, 128 << 20);
 
     public MemorySettings withAppendBytes(long newAppendBytes) {
-        return new MemorySettings(poolBytes, newAppendBytes, recoveryBytes, readBytes, compactionBytes, blockCacheBytes);
+        return new MemorySettings(
+                poolBytes, newAppendBytes, recoveryBytes, readBytes, compactionBytes, blockCacheBytes);
     }
 }

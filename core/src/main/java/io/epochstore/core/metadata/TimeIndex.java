@@ -1,11 +1,9 @@
 package io.epochstore.core.metadata;
 
-import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * A bounded sample of the commit times of an extent. The last sample is that of the extent's end.
@@ -59,7 +57,8 @@ public record TimeIndex(List<Sample> samples) {
             if (sample.timeMillis < intervalEndMillis) {
                 kept.removeLast();
             } else {
-                intervalEndMillis = sample.timeMillis + intervalMillis - (sample.timeMillis - firstTimeMillis) % intervalMillis;
+                intervalEndMillis =
+                        sample.timeMillis + intervalMillis - (sample.timeMillis - firstTimeMillis) % intervalMillis;
             }
             kept.add(sample);
         }

@@ -1,6 +1,5 @@
 package io.epochstore.core.container;
 
-import java.nio.charset.StandardCharsets;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.compaction.CompactionSettings;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.simulator.StoreRequest.Operation;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;

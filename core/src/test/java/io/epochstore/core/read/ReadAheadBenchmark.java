@@ -38,8 +38,8 @@ class ReadAheadBenchmark {
         simulation.run(environment -> {
             Scheduler scheduler = environment.scheduler();
             var source = new ColdSource(environment, extentBytes, new byte[settings.requestSizeBytes()]);
-            try (var reader =
-                    new SegmentReader(source, 1, 0, RANGE_BYTES, scheduler, MemoryBudget.createStandalone(512 << 20), settings)) {
+            try (var reader = new SegmentReader(
+                    source, 1, 0, RANGE_BYTES, scheduler, MemoryBudget.createStandalone(512 << 20), settings)) {
                 assertThat(Stream.generate(() -> scheduler.await(reader.readNext()))
                                 .takeWhile(Optional::isPresent)
                                 .mapToLong(bytes -> bytes.orElseThrow().readableBytes())

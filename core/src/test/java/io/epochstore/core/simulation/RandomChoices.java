@@ -36,7 +36,7 @@ record RandomChoices(RandomGenerator random) {
         int targetChunkBytes = drawMagnitude(500, 200_000);
         return new ContainerConfig(
                 new MemorySettings(
- drawMagnitude(50_000, 2_000_000),
+                        drawMagnitude(50_000, 2_000_000),
                         drawMagnitude(20_000, 1_000_000),
                         drawMagnitude(1000, 100_000),
                         drawMagnitude(5000, 100_000),

@@ -47,7 +47,11 @@ final class NativeMemory {
 
     private static void adviseKernel(MemorySegment pages, int advice) {
         var _ = callFunction(
-                "madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT), pages, pages.byteSize(), advice);
+                "madvise",
+                FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT),
+                pages,
+                pages.byteSize(),
+                advice);
     }
 
     private static Object callFunction(String name, FunctionDescriptor descriptor, Object... arguments) {

@@ -1,9 +1,9 @@
 package io.epochstore.server.rpc;
 
-import io.epochstore.core.api.MemoryPool;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentStore;
 import io.epochstore.protocol.v1.ErrorDetail;

@@ -1,11 +1,11 @@
 package io.epochstore.server.rpc;
 
-import io.epochstore.core.api.MemoryPool;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 import static io.epochstore.server.rpc.Calls.completeCall;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.protocol.ProtocolLimits;
