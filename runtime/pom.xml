@@ -11,6 +11,18 @@
   </parent>
 
   <artifactId>epochstore-runtime</artifactId>
-  <description>Clock, randomness and scheduling, as injectable interfaces.</description>
+  <description>Clock, randomness and scheduling, as injectable interfaces, and the event loops.</description>
 
+  <dependencies>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-native-epoll</artifactId>
+      <classifier>linux-x86_64</classifier>
+      <scope>runtime</scope>
+    </dependency>
+  </dependencies>
 </project>

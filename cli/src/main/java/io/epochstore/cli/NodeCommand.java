@@ -20,6 +20,7 @@ import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.Node;
 import io.epochstore.server.NodeConfig;
 import io.epochstore.server.memory.RegionAllocator;
@@ -110,8 +111,8 @@ final class NodeCommand implements Callable<Integer> {
             names = "--event-loops",
             paramLabel = "N",
             converter = Quantities.CountConverter.class,
-            description = "Threads for sockets and containers.")
-    private int eventLoopCount = Math.min(4, Runtime.getRuntime().availableProcessors());
+            description = "Most threads for sockets and containers; a light load uses one.")
+    private int eventLoopCount = Math.min(8, Runtime.getRuntime().availableProcessors());
 
     @Option(
             names = "--max-connections",
@@ -155,9 +156,14 @@ final class NodeCommand implements Callable<Integer> {
         }
         Environment environment = SystemEnvironment.create();
         var allocator = new RegionAllocator(PlatformDependent.maxDirectMemory(), ByteBufAllocator.DEFAULT);
-        try (S3Stores stores = S3Stores.open(storeUris, environment, allocator, nodeId)) {
+        try (var eventLoops = new EventLoopPool("event-loop", eventLoopCount);
+                S3Stores stores = S3Stores.open(storeUris, environment, eventLoops, allocator, nodeId)) {
             Node node = Node.start(
-                    config, verifyStore(stores, environment), addHedging(stores.getBuckets(), environment), allocator);
+                    config,
+                    verifyStore(stores, environment),
+                    addHedging(stores.getBuckets(), environment),
+                    eventLoops,
+                    allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
             while (!node.awaitAdmission(ADMISSION_WARNING_INTERVAL)) {
@@ -188,7 +194,6 @@ final class NodeCommand implements Callable<Integer> {
                 listener.resolveAddress(httpPort),
                 parseAddress(clientAddress),
                 parseAddress(peerAddress),
-                eventLoopCount,
                 security.createListenerSecurity(identity),
                 security.createZooKeeperSecurity(identity, listener),
                 new ListenerLimits(maxConnections, maxStreamsPerConnection),

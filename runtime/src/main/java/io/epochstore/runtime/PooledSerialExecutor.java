@@ -44,13 +44,18 @@ final class PooledSerialExecutor implements SerialExecutor {
         };
     }
 
+    /** Later actions return to the pool, so that they can move to another thread and cannot starve its other tasks. */
     private void runPendingActions() {
-        do {
+        int actionCount = pendingCount.get();
+        for (int index = 0; index < actionCount; index++) {
             try {
                 actions.remove().run();
             } catch (RuntimeException | Error defect) {
                 Futures.reportUncaught(defect);
             }
-        } while (pendingCount.decrementAndGet() > 0);
+        }
+        if (pendingCount.addAndGet(-actionCount) > 0) {
+            pool.execute(this::runPendingActions);
+        }
     }
 }

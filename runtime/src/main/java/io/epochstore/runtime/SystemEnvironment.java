@@ -6,9 +6,9 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
 
 /** The production environment: the system clock, a secure random generator and virtual threads. */
 public final class SystemEnvironment {
@@ -16,13 +16,13 @@ public final class SystemEnvironment {
 
     /** Returns an environment whose serial executors share the common pool. */
     public static Environment create() {
-        return create(() -> new PooledSerialExecutor(ForkJoinPool.commonPool()));
+        return create(ForkJoinPool.commonPool());
     }
 
-    /** Returns an environment whose serial executors come from {@code executorFactory}, such as event loops. */
-    public static Environment create(Supplier<SerialExecutor> executorFactory) {
+    /** Returns an environment whose serial executors share {@code pool}, such as event loops. */
+    public static Environment create(ScheduledExecutorService pool) {
         // Attempt ids must differ between processes that start at the same instant, so no clock may be the seed.
-        return new Environment(new SystemClock(), new SecureRandom(), new VirtualThreadScheduler(executorFactory));
+        return new Environment(new SystemClock(), new SecureRandom(), new VirtualThreadScheduler(pool));
     }
 
     private static final class SystemClock implements Clock {
@@ -37,7 +37,7 @@ public final class SystemEnvironment {
         }
     }
 
-    private record VirtualThreadScheduler(Supplier<SerialExecutor> executorFactory) implements Scheduler {
+    private record VirtualThreadScheduler(ScheduledExecutorService pool) implements Scheduler {
         @Override
         public void start(String name, Runnable task) {
             Thread.ofVirtual().name(name).start(task);
@@ -55,7 +55,7 @@ public final class SystemEnvironment {
 
         @Override
         public SerialExecutor newSerialExecutor() {
-            return executorFactory.get();
+            return new PooledSerialExecutor(pool);
         }
 
         private static boolean block(BlockingGet blockingGet) {

@@ -9,6 +9,7 @@ import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SystemEnvironment;
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.cluster.ClusterAgent;
 import io.epochstore.server.cluster.ClusterOperations;
 import io.epochstore.server.cluster.ClusterView;
@@ -24,7 +25,6 @@ import io.epochstore.server.monitoring.HttpListener;
 import io.epochstore.server.monitoring.MonitoredNode;
 import io.epochstore.server.monitoring.MonitoringEndpoints;
 import io.epochstore.server.rpc.AdminService;
-import io.epochstore.server.rpc.EventLoops;
 import io.epochstore.server.rpc.PeerClient;
 import io.epochstore.server.rpc.PeerService;
 import io.epochstore.server.rpc.RequestRouter;
@@ -46,7 +46,7 @@ public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(2);
 
-    private final EventLoops eventLoops;
+    private final EventLoopPool eventLoops;
     private final RpcServer server;
     private final HttpListener httpListener;
     private final MonitoringEndpoints monitoring;
@@ -59,14 +59,19 @@ public final class Node implements AutoCloseable {
     /** Guarded by this. */
     private boolean closed;
 
-    private Node(NodeConfig config, ClusterRecord cluster, List<ObjectStore> buckets, ByteBufAllocator allocator) {
+    private Node(
+            NodeConfig config,
+            ClusterRecord cluster,
+            List<ObjectStore> buckets,
+            EventLoopPool eventLoops,
+            ByteBufAllocator allocator) {
         String clusterId = cluster.clusterId().toString();
         this.httpListener = new HttpListener(
                 config.httpAddress(), config.security(), config.limits().maxConnections());
-        this.eventLoops = new EventLoops(config.eventLoopCount());
+        this.eventLoops = eventLoops;
         this.server = new RpcServer(
                 config.bindAddress(), config.security(), config.limits(), clusterId, eventLoops, allocator);
-        Environment environment = SystemEnvironment.create(eventLoops::newSerialExecutor);
+        Environment environment = SystemEnvironment.create(eventLoops);
         Scheduler scheduler = environment.scheduler();
         this.warmUp = WarmUp.startWarmUp(environment, buckets, allocator);
         Member self = config.createMember(server.resolvePort(), environment.random());
@@ -125,10 +130,15 @@ public final class Node implements AutoCloseable {
      * Starts a node, which joins its cluster in the background.
      *
      * @param buckets in the cluster's order; each makes a single attempt for a call, and outlives the node
+     * @param eventLoops closed with the node; {@code buckets} should share them, so that a commit stays on one thread
      */
     public static Node start(
-            NodeConfig config, ClusterRecord cluster, List<ObjectStore> buckets, ByteBufAllocator allocator) {
-        var node = new Node(config, cluster, buckets, allocator);
+            NodeConfig config,
+            ClusterRecord cluster,
+            List<ObjectStore> buckets,
+            EventLoopPool eventLoops,
+            ByteBufAllocator allocator) {
+        var node = new Node(config, cluster, buckets, eventLoops, allocator);
         try {
             node.server.startServices(node.services);
             node.monitoring.startServing(node.httpListener);

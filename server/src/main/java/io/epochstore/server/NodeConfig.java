@@ -30,7 +30,6 @@ public record NodeConfig(
         InetSocketAddress httpAddress,
         @Nullable HostAndPort clientAddress,
         @Nullable HostAndPort peerAddress,
-        int eventLoopCount,
         ListenerSecurity security,
         ZooKeeperSecurity zookeeperSecurity,
         ListenerLimits limits,
@@ -47,7 +46,6 @@ public record NodeConfig(
                 clientAddress == null || clientAddress.hasPort(), "advertised address %s has no port", clientAddress);
         checkArgument(
                 peerAddress == null || peerAddress.hasPort(), "advertised peer address %s has no port", peerAddress);
-        checkArgument(eventLoopCount > 0, "event loop count %s is not positive", eventLoopCount);
     }
 
     /** Returns the identity of a process that listens on {@code boundPort}. */

@@ -19,6 +19,7 @@ import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.GetClusterStatusResponse;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.Route;
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.rpc.ListenerLimits;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.ZooKeeperSecurity;
@@ -143,12 +144,18 @@ final class TestCluster implements AutoCloseable {
                 ephemeralAddress,
                 null,
                 null,
-                eventLoopCount,
                 ListenerSecurity.NONE,
                 ZooKeeperSecurity.NONE,
                 ListenerLimits.DEFAULT,
                 ContainerConfig.DEFAULT);
-        nodes.put(nodeId, Node.start(config, clusterRecord, List.of(new NodeStore(nodeId)), allocator));
+        nodes.put(
+                nodeId,
+                Node.start(
+                        config,
+                        clusterRecord,
+                        List.of(new NodeStore(nodeId)),
+                        new EventLoopPool("event-loop", eventLoopCount),
+                        allocator));
     }
 
     void isolateFromStore(String nodeId) {

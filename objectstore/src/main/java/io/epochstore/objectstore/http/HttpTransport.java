@@ -1,7 +1,7 @@
 package io.epochstore.objectstore.http;
 
-import com.google.common.collect.Streams;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -11,7 +11,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseDecoder;
@@ -24,12 +23,15 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -53,7 +55,8 @@ public final class HttpTransport implements AutoCloseable {
     private final Environment environment;
     private final Bootstrap bootstrap;
     private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
-    private final List<ConnectionGroup> groups;
+    private final EventLoopPool eventLoops;
+    private final Map<EventLoop, ConnectionGroup> groups = new ConcurrentHashMap<>();
 
     private final Future<?> timeoutChecker;
     private volatile boolean closed;
@@ -61,14 +64,14 @@ public final class HttpTransport implements AutoCloseable {
     /**
      * Creates a transport without connecting.
      *
-     * @param eventLoops from {@link EventLoops#create}; the caller shuts them down
+     * @param eventLoops select the thread of each request; the caller closes them
      * @param stallTimeout fails a request that sends and receives nothing for this long
      */
     public HttpTransport(
             URI origin,
             Duration stallTimeout,
             Environment environment,
-            EventLoopGroup eventLoops,
+            EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
         boolean secure = origin.getScheme().equals("https");
         this.host = origin.getHost();
@@ -76,11 +79,9 @@ public final class HttpTransport implements AutoCloseable {
         this.sslContext = secure ? createSslContext() : null;
         this.stallTimeout = stallTimeout;
         this.environment = environment;
-        this.groups = Streams.stream(eventLoops)
-                .map(loop -> new ConnectionGroup((EventLoop) loop))
-                .toList();
+        this.eventLoops = eventLoops;
         this.bootstrap = new Bootstrap()
-                .channel(EventLoops.getSocketChannelType())
+                .channelFactory(EventLoopPool::createSocketChannel)
                 .option(ChannelOption.ALLOCATOR, allocator)
                 // A server may answer and close before it has read the body. That answer must still be read.
                 .option(ChannelOption.AUTO_CLOSE, false)
@@ -100,11 +101,9 @@ public final class HttpTransport implements AutoCloseable {
      */
     public CompletableFuture<FullHttpResponse> send(RequestHead request, ByteBuf body) {
         byte[] head = request.encode(body.readableBytes());
-        ConnectionGroup group = ConnectionGroup.selectGroup(groups);
-        group.inFlightCount().incrementAndGet();
-        return acquireConnection(group)
-                .thenCompose(connection -> sendOnConnection(group, connection, head, body))
-                .whenComplete((_, _) -> group.inFlightCount().decrementAndGet());
+        ConnectionGroup group = groups.computeIfAbsent(
+                eventLoops.next(), loop -> new ConnectionGroup(loop, new ConcurrentLinkedDeque<>()));
+        return acquireConnection(group).thenCompose(connection -> sendOnConnection(group, connection, head, body));
     }
 
     /** Blocks until {@code response}, a result of {@link #send}, completes. */
@@ -207,6 +206,13 @@ public final class HttpTransport implements AutoCloseable {
             throw new UncheckedIOException("cannot initialize TLS", failure);
         }
     }
+
+    /**
+     * The connections on one event loop.
+     *
+     * @param idleConnections most recently used first, so that surplus connections stay idle and close
+     */
+    private record ConnectionGroup(EventLoop eventLoop, Deque<HttpConnection> idleConnections) {}
 
     private final class PipelineInitializer extends ChannelInitializer<Channel> {
         @Override

@@ -2,14 +2,12 @@ package io.epochstore.objectstore.s3;
 
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.StripedObjectStore;
-import io.epochstore.objectstore.http.EventLoops;
 import io.epochstore.objectstore.http.HttpTransport;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 
 /**
@@ -25,12 +23,18 @@ public final class S3Stores implements AutoCloseable {
     private final DefaultCredentialsProvider credentials = DefaultCredentialsProvider.builder()
             .asyncCredentialUpdateEnabled(true)
             .build();
-    private final EventLoopGroup eventLoops = EventLoops.create(
-            "store", Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()));
+    private final Runnable closeAction;
     private final List<S3ObjectStore> buckets;
     private final ObjectStore store;
 
-    private S3Stores(List<StoreUri> uris, Environment environment, ByteBufAllocator allocator, String clientName) {
+    private S3Stores(
+            List<StoreUri> uris,
+            Environment environment,
+            EventLoopPool eventLoops,
+            ByteBufAllocator allocator,
+            String clientName,
+            Runnable closeAction) {
+        this.closeAction = closeAction;
         buckets = uris.stream()
                 .map(uri -> {
                     BucketEndpoint endpoint = BucketEndpoint.resolve(uri);
@@ -53,7 +57,19 @@ public final class S3Stores implements AutoCloseable {
      */
     public static S3Stores open(
             List<StoreUri> uris, Environment environment, ByteBufAllocator allocator, String clientName) {
-        return new S3Stores(uris, environment, allocator, clientName);
+        var eventLoops = new EventLoopPool(
+                "store", Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()));
+        return new S3Stores(uris, environment, eventLoops, allocator, clientName, eventLoops::close);
+    }
+
+    /** Like {@link #open(List, Environment, ByteBufAllocator, String)}, on {@code eventLoops}, which the caller closes. */
+    public static S3Stores open(
+            List<StoreUri> uris,
+            Environment environment,
+            EventLoopPool eventLoops,
+            ByteBufAllocator allocator,
+            String clientName) {
+        return new S3Stores(uris, environment, eventLoops, allocator, clientName, () -> {});
     }
 
     /** Returns the store that spreads keys over all buckets. */
@@ -76,7 +92,7 @@ public final class S3Stores implements AutoCloseable {
     @Override
     public void close() {
         buckets.forEach(S3ObjectStore::close);
-        var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        closeAction.run();
         credentials.close();
     }
 }

@@ -6,9 +6,9 @@ import com.sun.net.httpserver.HttpServer;
 import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
@@ -27,7 +27,7 @@ class DnsRotationTest {
     private static final String NEW_ADDRESS = "127.0.0.3";
     private static final String ADDRESS_HEADER = "server-address";
 
-    private final EventLoopGroup eventLoops = EventLoops.create("test", 1);
+    private final EventLoopPool eventLoops = new EventLoopPool("test", 1);
     private final ManualClock clock = new ManualClock();
     private HttpServer oldServer;
     private HttpServer newServer;

@@ -7,10 +7,10 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.epochstore.runtime.SystemEnvironment;
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
@@ -37,7 +37,7 @@ class HttpTransportTest {
     private static final String PASSWORD = "password";
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
 
-    private final EventLoopGroup eventLoops = EventLoops.create("test", 1);
+    private final EventLoopPool eventLoops = new EventLoopPool("test", 1);
     private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
     private final Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
     private HttpServer server;

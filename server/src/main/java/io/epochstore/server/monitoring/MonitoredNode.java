@@ -2,10 +2,10 @@ package io.epochstore.server.monitoring;
 
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.StoreMonitor;
-import io.epochstore.server.rpc.EventLoops;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -21,6 +21,6 @@ public record MonitoredNode(
         HostContext context,
         ContainerHost host,
         StoreMonitor store,
-        EventLoops eventLoops,
+        EventLoopPool eventLoops,
         BooleanSupplier readiness,
         Function<Member, CompletableFuture<NodeReport>> reportSource) {}

@@ -12,6 +12,7 @@ import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
 import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
 import io.epochstore.runtime.Cancellable;
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.cluster.HeartbeatTransport;
 import io.epochstore.server.host.HandoffTransport;
 import io.epochstore.server.security.ListenerSecurity;
@@ -41,13 +42,13 @@ import org.jspecify.annotations.Nullable;
 public final class PeerClient implements HeartbeatTransport, HandoffTransport {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
-    private final EventLoops eventLoops;
+    private final EventLoopPool eventLoops;
     private final InetAddress bindAddress;
     private final ChannelCredentials credentials;
     private final Metadata headers = new Metadata();
 
     /** Creates a client whose connections originate from {@code bindAddress}, which may be the wildcard address. */
-    public PeerClient(EventLoops eventLoops, InetAddress bindAddress, String clusterId, ListenerSecurity security) {
+    public PeerClient(EventLoopPool eventLoops, InetAddress bindAddress, String clusterId, ListenerSecurity security) {
         this.eventLoops = eventLoops;
         this.bindAddress = bindAddress;
         this.credentials = security.getIdentity()
@@ -101,7 +102,7 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport {
 
     private ManagedChannel openChannel(Member peer) {
         HostAndPort address = HostAndPort.fromString(peer.getPeerAddress());
-        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
+        return NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
                 .directExecutor()
                 .disableRetry()
                 .flowControlWindow(NettyChannelBuilder.DEFAULT_FLOW_CONTROL_WINDOW) // A fixed window needs no pings.
@@ -111,9 +112,10 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport {
                     public @Nullable SocketAddress createSocketAddress(SocketAddress remote, Attributes attributes) {
                         return bindAddress.isAnyLocalAddress() ? null : new InetSocketAddress(bindAddress, 0);
                     }
-                });
-        eventLoops.configureChannel(builder);
-        return builder.build();
+                })
+                .eventLoopGroup(eventLoops)
+                .channelFactory(EventLoopPool::createSocketChannel, InetSocketAddress.class)
+                .build();
     }
 
     private record CallObserver<T>(ManagedChannel channel, Consumer<T> onMessage, Consumer<Status> onClosed)

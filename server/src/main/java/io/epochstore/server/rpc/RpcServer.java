@@ -3,6 +3,7 @@ package io.epochstore.server.rpc;
 import com.google.common.base.Throwables;
 import io.epochstore.protocol.ClusterIdInterceptor;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.TlsIdentity;
 import io.grpc.BindableService;
@@ -18,6 +19,7 @@ import io.grpc.util.MutableHandlerRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,12 +54,15 @@ public final class RpcServer implements AutoCloseable {
             ListenerSecurity security,
             ListenerLimits limits,
             String clusterId,
-            EventLoops eventLoops,
+            EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
         ServerCredentials credentials = security.getIdentity()
                 .map(RpcServer::createTlsCredentials)
                 .orElseGet(InsecureServerCredentials::create);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address, credentials)
+                .bossEventLoopGroup(eventLoops)
+                .workerEventLoopGroup(eventLoops)
+                .channelFactory(() -> createListener(limits.maxConnections()))
                 .directExecutor()
                 .withChildOption(ChannelOption.ALLOCATOR, allocator)
                 .withChildOption(ChannelOption.WRITE_BUFFER_WATER_MARK, SOCKET_WRITE_BYTES)
@@ -78,7 +83,6 @@ public final class RpcServer implements AutoCloseable {
                 .addService(health.getHealthService())
                 .addService(ProtoReflectionServiceV1.newInstance())
                 .fallbackHandlerRegistry(registry);
-        eventLoops.configureServer(builder, limits.maxConnections());
         this.address = address;
         this.server = builder.build();
         setServing(false);
@@ -114,6 +118,12 @@ public final class RpcServer implements AutoCloseable {
             Thread.currentThread().interrupt();
         }
         server.shutdownNow();
+    }
+
+    private static ServerChannel createListener(int maxConnections) {
+        ServerChannel listener = EventLoopPool.createServerChannel();
+        listener.pipeline().addLast(new ConnectionLimiter(maxConnections));
+        return listener;
     }
 
     /** A certificate is optional in the handshake, because a call can authenticate with a token instead. */

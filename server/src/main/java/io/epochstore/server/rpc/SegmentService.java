@@ -34,6 +34,7 @@ import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.TruncateSegmentRequest;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.host.RequestException;
 import io.grpc.BindableService;
 import io.grpc.MethodDescriptor;
@@ -58,7 +59,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     private final RequestRouter router;
     private final MemoryBudget appendBudget;
     private final ByteBufAllocator allocator;
-    private final EventLoops eventLoops;
+    private final EventLoopPool eventLoops;
     private final RangeReadHandler rangeReads;
     private final PausedStreams pausedAppendStreams = new PausedStreams();
     private final MemoryBudget subscriptionSendBudget;
@@ -68,7 +69,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
             MemoryPool memoryPool,
             MemoryBudget appendBudget,
             ByteBufAllocator allocator,
-            EventLoops eventLoops,
+            EventLoopPool eventLoops,
             Scheduler scheduler) {
         this.router = router;
         this.appendBudget = appendBudget;

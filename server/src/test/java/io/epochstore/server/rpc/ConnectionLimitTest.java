@@ -2,6 +2,7 @@ package io.epochstore.server.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.security.ListenerSecurity;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -16,7 +17,7 @@ class ConnectionLimitTest {
     @Test
     void closesConnectionAboveLimitUntilOneEnds() throws Exception {
         InetAddress host = InetAddress.getLoopbackAddress();
-        try (var loops = new EventLoops(1);
+        try (var loops = new EventLoopPool("test", 1);
                 var server = new RpcServer(
                         new InetSocketAddress(host, 0),
                         ListenerSecurity.NONE,

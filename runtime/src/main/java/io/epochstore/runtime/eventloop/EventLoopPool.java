@@ -1,0 +1,128 @@
+package io.epochstore.runtime.eventloop;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.StreamSupport;
+
+/**
+ * Event loops that keep their work on as few threads as the load allows. Thread-safe.
+ *
+ * <p>Waking another thread costs more than most tasks, so work stays on the loop that caused it. Only a busy loop passes
+ * work on. Sockets use epoll where it is available, and NIO elsewhere. See journal/event-loops.md.
+ */
+public final class EventLoopPool extends MultiThreadIoEventLoopGroup {
+    /** A connection cannot change loops, so this bounds the load that can later arrive on one of them. */
+    static final int CONNECTIONS_PER_ROUND = 16;
+
+    private final LongSupplier nanoClock;
+    private final List<MeteredEventLoop> loops;
+
+    /** Creates {@code threadCount} loops, each of which starts its daemon thread when it is first used. */
+    public EventLoopPool(String name, int threadCount) {
+        this(name, threadCount, System::nanoTime);
+    }
+
+    EventLoopPool(String name, int threadCount, LongSupplier nanoClock) {
+        super(
+                threadCount,
+                new DefaultThreadFactory(name, /* daemon= */ true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+                nanoClock);
+        this.nanoClock = nanoClock;
+        this.loops = StreamSupport.stream(spliterator(), false)
+                .map(MeteredEventLoop.class::cast)
+                .toList();
+    }
+
+    /** Returns an unconnected socket of the type that a pool accepts. */
+    public static SocketChannel createSocketChannel() {
+        return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    }
+
+    /** Returns an unbound listening socket of the type that a pool accepts. */
+    public static ServerSocketChannel createServerChannel() {
+        return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    }
+
+    /**
+     * Selects the loop for a task, timer or request: the caller's own unless it is busy, then the first that is not
+     * busy, and otherwise the least utilized.
+     */
+    @Override
+    public IoEventLoop next() {
+        long nowNanos = nanoClock.getAsLong();
+        for (MeteredEventLoop loop : loops) {
+            if (loop.inEventLoop() && !loop.isBusy(nowNanos)) {
+                return loop;
+            }
+        }
+        MeteredEventLoop leastUtilized = loops.getFirst();
+        for (MeteredEventLoop loop : loops) {
+            if (!loop.isBusy(nowNanos)) {
+                return loop;
+            }
+            if (loop.getUtilization(nowNanos) < leastUtilized.getUtilization(nowNanos)) {
+                leastUtilized = loop;
+            }
+        }
+        return leastUtilized;
+    }
+
+    /** Registers a long-lived connection. Loops that are not busy take {@link #CONNECTIONS_PER_ROUND} in turn. */
+    @Override
+    public ChannelFuture register(Channel channel) {
+        long nowNanos = nanoClock.getAsLong();
+        Comparator<MeteredEventLoop> preference = Comparator.comparing((MeteredEventLoop loop) -> loop.isBusy(nowNanos))
+                .thenComparingInt(loop -> loop.getConnectionCount() / CONNECTIONS_PER_ROUND);
+        return Collections.min(loops, preference).registerConnection(channel);
+    }
+
+    /** Runs {@code action} after the caller's current task, on the same thread if that is one of the loops. */
+    public void executeAfterCurrentTask(Runnable action) {
+        for (MeteredEventLoop loop : loops) {
+            if (loop.inEventLoop()) {
+                loop.execute(action);
+                return;
+            }
+        }
+        execute(action);
+    }
+
+    /** Completes when every loop has run a task. */
+    public CompletableFuture<Void> whenResponsive() {
+        return CompletableFuture.allOf(loops.stream()
+                .map(loop -> CompletableFuture.runAsync(() -> {}, loop))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Closes all channels, and waits for the threads to end. Idempotent. */
+    @Override
+    public void close() {
+        shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    @Override
+    protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
+        return new MeteredEventLoop(this, executor, handlerFactory, (LongSupplier) arguments[0]);
+    }
+}

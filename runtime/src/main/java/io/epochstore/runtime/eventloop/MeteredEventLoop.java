@@ -1,0 +1,97 @@
+package io.epochstore.runtime.eventloop;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+
+/** An event loop that measures its utilization and counts its long-lived connections. Thread-safe. */
+final class MeteredEventLoop extends SingleThreadIoEventLoop {
+    private static final double BUSY_UTILIZATION = 0.6;
+
+    private final LongSupplier nanoClock;
+    private final UtilizationMeter meter;
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final MeteringContext context = new MeteringContext();
+
+    MeteredEventLoop(
+            IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlerFactory, LongSupplier nanoClock) {
+        super(parent, executor, handlerFactory);
+        this.nanoClock = nanoClock;
+        this.meter = new UtilizationMeter(nanoClock.getAsLong());
+    }
+
+    double getUtilization(long nowNanos) {
+        return meter.getUtilization(nowNanos);
+    }
+
+    boolean isBusy(long nowNanos) {
+        return getUtilization(nowNanos) >= BUSY_UTILIZATION;
+    }
+
+    int getConnectionCount() {
+        return connectionCount.get();
+    }
+
+    /** Registers {@code channel}, and counts it until it closes. */
+    ChannelFuture registerConnection(Channel channel) {
+        connectionCount.incrementAndGet();
+        ChannelFuture registration = register(channel);
+        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+        return registration;
+    }
+
+    @Override
+    protected void run() {
+        meter.startPeriod(nanoClock.getAsLong(), /* busy= */ true);
+        super.run();
+    }
+
+    /** The handler sleeps and then serves the ready sockets in one call, so the wake-up is recorded afterwards. */
+    @Override
+    protected int runIo() {
+        if (!context.canBlock()) {
+            return ioHandler().run(context);
+        }
+        meter.startPeriod(nanoClock.getAsLong(), /* busy= */ false);
+        context.activeIoNanos = 0;
+        int eventCount = ioHandler().run(context);
+        meter.startPeriod(nanoClock.getAsLong() - context.activeIoNanos, /* busy= */ true);
+        return eventCount;
+    }
+
+    /** Netty's own context does not ask the handler for its active time. */
+    private final class MeteringContext implements IoHandlerContext {
+        private long activeIoNanos;
+
+        @Override
+        public boolean canBlock() {
+            return !hasTasks() && !hasScheduledTasks();
+        }
+
+        @Override
+        public long delayNanos(long currentTimeNanos) {
+            return MeteredEventLoop.this.delayNanos(currentTimeNanos);
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return MeteredEventLoop.this.deadlineNanos();
+        }
+
+        @Override
+        public boolean shouldReportActiveIoTime() {
+            return true;
+        }
+
+        @Override
+        public void reportActiveIoTime(long activeNanos) {
+            activeIoNanos = activeNanos;
+        }
+    }
+}

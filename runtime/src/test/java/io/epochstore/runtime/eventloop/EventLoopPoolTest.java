@@ -1,0 +1,100 @@
+package io.epochstore.runtime.eventloop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.runtime.SerialExecutor;
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class EventLoopPoolTest {
+    private final AtomicLong nowNanos = new AtomicLong();
+    private final EventLoopPool pool = new EventLoopPool("test", 3, nowNanos::get);
+    private final CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
+
+    @AfterEach
+    void closePool() {
+        unblocked.complete(true);
+        pool.close();
+    }
+
+    @Test
+    void keepsWorkOnTheCallersLoopOrElseTheFirst() {
+        assertThat((Object) pool.next()).isSameAs(pool.iterator().next());
+        pool.forEach(loop -> assertThat(
+                        (Object) CompletableFuture.supplyAsync(pool::next, loop).join())
+                .isSameAs(loop));
+    }
+
+    @Test
+    void usesEveryLoopAsTheOthersBecomeBusy() {
+        assertThat(Stream.generate(this::blockNextLoop).limit(3)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void serialExecutorKeepsItsOrderWhenItLeavesABusyLoop() {
+        SerialExecutor executor = SystemEnvironment.create(pool).scheduler().newSerialExecutor();
+        List<Integer> order = new ArrayList<>();
+        Thread firstThread = executor.submit(() -> {
+                    advanceClock();
+                    IntStream.range(1, 1_000).forEach(index -> executor.execute(() -> order.add(index)));
+                    order.add(0);
+                    return Thread.currentThread();
+                })
+                .join();
+        assertThat(executor.submit(Thread::currentThread).join()).isNotSameAs(firstThread);
+        assertThat(order).hasSize(1_000).isSorted();
+    }
+
+    @Test
+    void registersARoundOfOpenConnectionsOnOneLoop() {
+        List<Channel> round = Stream.generate(this::registerChannel)
+                .limit(EventLoopPool.CONNECTIONS_PER_ROUND)
+                .toList();
+        EventLoop firstLoop = pool.next();
+        assertThat(round).extracting(Channel::eventLoop).containsOnly(firstLoop);
+        assertThat((Object) registerChannel().eventLoop()).isNotSameAs(firstLoop);
+
+        round.getFirst().close().syncUninterruptibly();
+        firstLoop.submit(() -> {}).syncUninterruptibly();
+        assertThat((Object) registerChannel().eventLoop()).isSameAs(firstLoop);
+    }
+
+    @Test
+    void registersNoConnectionOnABusyLoop() {
+        EventLoop busyLoop = blockNextLoop();
+        assertThat((Object) registerChannel().eventLoop()).isNotSameAs(busyLoop);
+    }
+
+    private EventLoop blockNextLoop() {
+        EventLoop loop = pool.next();
+        var started = new CompletableFuture<Boolean>();
+        loop.execute(() -> {
+            started.complete(true);
+            unblocked.join();
+        });
+        started.join();
+        advanceClock();
+        return loop;
+    }
+
+    private void advanceClock() {
+        nowNanos.addAndGet(2 * UtilizationMeter.TIME_CONSTANT.toNanos());
+    }
+
+    private Channel registerChannel() {
+        return pool.register(EventLoopPool.createSocketChannel())
+                .syncUninterruptibly()
+                .channel();
+    }
+}
