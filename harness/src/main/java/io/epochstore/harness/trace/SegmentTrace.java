@@ -29,7 +29,8 @@ public final class SegmentTrace {
     private static final long COMMIT_TIME_ERROR_MICROS = 2_000_000;
 
     /** The appends that may be above the verifiable length, as a trace file stores them. */
-    private record Suffix(List<AcknowledgedAppend> acknowledged, List<Append> unresolved) {}
+    private record Suffix(
+            List<AcknowledgedAppend> acknowledged, List<Append> unresolved, Map<Long, Append> identified) {}
 
     private final TracedSegment segment;
     private final PreloadedBytes preloadedBytes;
@@ -40,6 +41,9 @@ public final class SegmentTrace {
     private final NavigableMap<Long, AcknowledgedAppend> reorderBuffer = new TreeMap<>();
     /** The latest state that any response has proven. */
     private SegmentState provenState;
+
+    /** By offset, the appends that a reader saw above the verifiable length. Every other reader must see the same. */
+    private final Map<Long, Append> identifiedAppends = new HashMap<>();
 
     private final Set<Append> unresolvedAppends = new HashSet<>();
     private long requestedStartOffset;
@@ -258,7 +262,7 @@ public final class SegmentTrace {
      * @param complete whether {@code suffix} reaches the segment's end
      */
     public synchronized void checkSuffix(InputStream suffix, boolean complete) throws IOException {
-        new SuffixMatcher(segment, reorderBuffer.values(), unresolvedAppends)
+        new SuffixMatcher(segment, getAppends(), reorderBuffer.values(), unresolvedAppends, identifiedAppends)
                 .findStrayOffset(log.getEndOffset(), suffix, complete)
                 .ifPresent(offset -> violations.add(
                         ViolationKind.STRAY_BYTES, "%s has no possible append at offset %d", segment, offset));
@@ -301,7 +305,9 @@ public final class SegmentTrace {
         output.writeLong(provenState.startOffset());
         output.writeLong(provenState.length());
         output.writeBoolean(provenState.sealed());
-        TraceFile.writeJson(output, new Suffix(List.copyOf(reorderBuffer.values()), List.copyOf(unresolvedAppends)));
+        TraceFile.writeJson(
+                output,
+                new Suffix(List.copyOf(reorderBuffer.values()), List.copyOf(unresolvedAppends), identifiedAppends));
         output.writeLong(requestedStartOffset);
         output.writeBoolean(deletionRequested);
         output.writeLong(verifiedBytes);
@@ -313,6 +319,7 @@ public final class SegmentTrace {
         Suffix suffix = TraceFile.readJson(input, Suffix.class);
         suffix.acknowledged().forEach(entry -> reorderBuffer.put(entry.offset(), entry));
         unresolvedAppends.addAll(suffix.unresolved());
+        identifiedAppends.putAll(suffix.identified());
         requestedStartOffset = input.readLong();
         deletionRequested = input.readBoolean();
         verifiedBytes = input.readLong();

@@ -1,18 +1,17 @@
 package io.epochstore.harness.trace;
 
-import static java.util.Comparator.comparingInt;
-
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * Identifies the bytes above a segment's verifiable length by their content, since the offset of an append with an
@@ -20,22 +19,34 @@ import java.util.OptionalLong;
  */
 final class SuffixMatcher {
     private final TracedSegment segment;
-    private final Map<Long, Append> acknowledgedByOffset = new HashMap<>();
-    private final Map<Integer, Deque<Append>> unresolvedByWriter = new HashMap<>();
+    private final Map<Long, Append> knownByOffset = new HashMap<>();
+    private final Map<Long, Append> identifiedByOffset;
+    private final Table<Integer, Integer, Append> unresolvedByWriterAndSequence = HashBasedTable.create();
+    private final Map<Integer, Integer> lastSequences = new HashMap<>();
 
-    SuffixMatcher(TracedSegment segment, Collection<AcknowledgedAppend> acknowledged, Collection<Append> unresolved) {
+    /**
+     * Creates a matcher of the bytes that follow the appends {@code verifiable}.
+     *
+     * @param identifiedByOffset the appends that earlier passes found, to which this one adds its own
+     */
+    SuffixMatcher(
+            TracedSegment segment,
+            List<AcknowledgedAppend> verifiable,
+            Collection<AcknowledgedAppend> acknowledged,
+            Collection<Append> unresolved,
+            Map<Long, Append> identifiedByOffset) {
         this.segment = segment;
-        acknowledged.forEach(entry -> acknowledgedByOffset.put(entry.offset(), entry.append()));
-        unresolved.stream()
-                .sorted(comparingInt(Append::sequence))
-                .forEach(append -> unresolvedByWriter
-                        .computeIfAbsent(append.writer(), _ -> new ArrayDeque<>())
-                        .add(append));
+        this.identifiedByOffset = identifiedByOffset;
+        verifiable.forEach(entry ->
+                lastSequences.put(entry.append().writer(), entry.append().sequence()));
+        knownByOffset.putAll(identifiedByOffset);
+        acknowledged.forEach(entry -> knownByOffset.put(entry.offset(), entry.append()));
+        unresolved.forEach(append -> unresolvedByWriterAndSequence.put(append.writer(), append.sequence(), append));
     }
 
     /**
-     * Returns the first offset of {@code suffix} that holds neither the append acknowledged there nor the next
-     * unresolved append of a writer.
+     * Returns the first offset of {@code suffix} that does not hold the next append of a writer, or that holds
+     * another append than the one acknowledged or identified there.
      *
      * @param complete whether {@code suffix} reaches the segment's end, and so must end with a whole append
      */
@@ -51,29 +62,42 @@ final class SuffixMatcher {
             offset += matchedLength;
         }
         long endOffset = offset;
-        return acknowledgedByOffset.keySet().stream()
+        return knownByOffset.keySet().stream()
                 .mapToLong(Long::longValue)
                 .filter(skippedOffset -> skippedOffset < endOffset)
                 .min();
     }
 
-    /** Removes the append with which {@code input} starts, and returns the number of its bytes there, or 0. */
+    /** Records the append with which {@code input} starts, and returns the number of its bytes there, or 0. */
     private int matchAppend(long offset, InputStream input, boolean complete) throws IOException {
-        Append acknowledged = acknowledgedByOffset.remove(offset);
-        Collection<Deque<Append>> candidates =
-                acknowledged == null ? unresolvedByWriter.values() : List.of(new ArrayDeque<>(List.of(acknowledged)));
-        for (Deque<Append> appends : candidates) {
-            if (appends.isEmpty()) {
-                continue;
-            }
-            byte[] payload = segment.createPayload(appends.getFirst());
+        for (Append append : takeCandidates(offset)) {
+            byte[] payload = segment.createPayload(append);
             byte[] actual = peekBytes(input, payload.length);
-            if (Arrays.equals(actual, complete ? payload : Arrays.copyOf(payload, actual.length))) {
-                appends.removeFirst();
+            if (Arrays.equals(actual, payload)) {
+                lastSequences.put(append.writer(), append.sequence());
+                identifiedByOffset.put(offset, append);
+                return actual.length;
+            }
+            if (!complete && Arrays.equals(actual, Arrays.copyOf(payload, actual.length))) {
                 return actual.length;
             }
         }
         return 0;
+    }
+
+    private List<Append> takeCandidates(long offset) {
+        Append known = knownByOffset.remove(offset);
+        if (known != null) {
+            return known.sequence() == getNextSequence(known.writer()) ? List.of(known) : List.of();
+        }
+        return unresolvedByWriterAndSequence.rowKeySet().stream()
+                .flatMap(
+                        writer -> Stream.ofNullable(unresolvedByWriterAndSequence.get(writer, getNextSequence(writer))))
+                .toList();
+    }
+
+    private int getNextSequence(int writer) {
+        return lastSequences.getOrDefault(writer, 0) + 1;
     }
 
     private static byte[] peekBytes(InputStream input, int length) throws IOException {

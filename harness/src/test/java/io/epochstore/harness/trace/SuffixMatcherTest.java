@@ -46,9 +46,45 @@ class SuffixMatcherTest {
         assertThat(fixture.findViolations()).contains(ViolationKind.STRAY_BYTES);
     }
 
+    @Test
+    void reportsAnUnresolvedAppendBeforeItsAcknowledgedPredecessor() throws IOException {
+        assertThat(checkBytes(fixture.sendAppend(3, 2), payloads.get('K'))).contains(ViolationKind.STRAY_BYTES);
+    }
+
+    @Test
+    void reportsAnAcknowledgedAppendWithoutItsUnresolvedPredecessor() throws IOException {
+        byte[] successorOfC = fixture.acknowledgeAppend(2, 2, 200);
+
+        assertThat(checkBytes(payloads.get('a'), payloads.get('K'), successorOfC))
+                .contains(ViolationKind.STRAY_BYTES);
+    }
+
+    @Test
+    void reportsAnUnresolvedAppendWhosePredecessorWasRejected() throws IOException {
+        assertThat(checkBytes(fixture.sendAppend(5, 2), payloads.get('K'))).contains(ViolationKind.STRAY_BYTES);
+    }
+
+    @Test
+    void continuesTheSequencesOfTheVerifiableAppends() throws IOException {
+        fixture.acknowledgeAppend(5, 1, 0);
+
+        assertThat(checkBytes(fixture.sendAppend(3, 2))).containsOnly(ViolationKind.REQUEST_FAILED);
+    }
+
+    @Test
+    void reportsReadersThatSawDifferentAppendsAtOneOffset() throws IOException {
+        assertThat(checkSuffix("aK")).containsOnly(ViolationKind.REQUEST_FAILED);
+        assertThat(checkSuffix("aKc")).containsOnly(ViolationKind.REQUEST_FAILED);
+        assertThat(checkSuffix("cKa")).contains(ViolationKind.STRAY_BYTES);
+    }
+
     private Set<ViolationKind> checkSuffix(String suffix) throws IOException {
-        byte[] bytes = Bytes.concat(
+        return checkBytes(
                 suffix.chars().mapToObj(letter -> payloads.get((char) letter)).toArray(byte[][]::new));
+    }
+
+    private Set<ViolationKind> checkBytes(byte[]... parts) throws IOException {
+        byte[] bytes = Bytes.concat(parts);
         fixture.trace.recordVisibleLength(bytes.length);
         fixture.trace.checkSuffix(new ByteArrayInputStream(bytes), true);
         return fixture.findViolations();
