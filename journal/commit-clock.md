@@ -31,3 +31,24 @@ fixture bucket are unchanged.
 Seed 1,177 then failed: a lookup skipped an append that was created in the same millisecond. `CommitClock` rounded both its
 anchor and the elapsed time down, so their sum could be 1 ms early. It now rounds the elapsed time up, `CommitClockTest`
 covers that, and seeds 1 to 2,400 pass.
+
+## Independent review
+
+The intervals held up: their order, the commit that waits for the opening, and closing by a successor. The review found two
+other ways to an early commit time. The simulation has neither, because its store clock is read directly, while the real
+estimate is the last `Date` header plus the monotonic clock.
+
+- **A suspended machine** stops the monotonic clock. Until the next response, both the estimate and the extrapolation are early
+  by the suspension. In `RetentionTest`, an append after a day's suspension was truncated before its 5 minutes of retention.
+- **A slow response that contradicts the estimate** by as little as 100 ms set it back by that response's whole duration.
+  `StoreClock` now stays within 2 s of the response's upper bound.
+
+| Option for the suspension | Assessment |
+|---|---|
+| Follow the node's wall clock when it jumps | A wrong step of years stops retention for years. |
+| Open an interval before the write, when the wall clock has jumped | Misses a paused virtual machine, whose wall clock stands still too. |
+| Treat every inherited log as suspect until the takeover | Has no window, but writes a row for every takeover of an idle container. |
+| Compare both clocks with the readings after each commit, and open an interval with the next publication | Chosen, and the only one built. No commit waits. An epoch that ends before that publication leaves the early time. |
+
+A wrong guess: compaction predicts expiry without the intervals, and so seemed to keep packs for as long as one is open. A
+test showed that the maximum pack age already bounds that.

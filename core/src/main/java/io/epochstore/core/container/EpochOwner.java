@@ -141,6 +141,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     @Override
     public void onCommitted(LiveChunk chunk) {
         tails.onCommitted(chunk);
+        suspectIntervals.checkCommitTime(chunk.getHeader().commitTimeMillis());
         background.onCommitted(chunk);
         load.recordCommit(chunk.getHeader());
         checkpointer.addChunk(chunk);

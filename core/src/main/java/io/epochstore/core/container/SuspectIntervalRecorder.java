@@ -7,8 +7,11 @@ import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.segment.CommandProcessor;
 import io.epochstore.core.segment.CommitClock;
 import io.epochstore.core.segment.EpochContext;
+import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Records the intervals of commit times that may be earlier than the real time.
@@ -16,11 +19,13 @@ import java.util.OptionalLong;
  * <p>An owner that starts with its clock far ahead of the store's cannot tell which is wrong. It opens a suspect interval
  * before its first commit, so every metadata version that contains such a commit also contains the interval. The first
  * owner that sees the clocks agree closes it. Expiry and lookups by time treat the interval's commits as made at its end.
+ *
+ * <p>A commit after which either clock has jumped ahead opens an interval too, no later than its checkpoint.
  */
 final class SuspectIntervalRecorder {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
-    /** Only the start of an epoch opens an interval, so no work remains once none is open. */
+    /** Opening an interval wakes the loop, so it has no work while none is open. */
     private static final Duration IDLE_INTERVAL = Duration.ofDays(1);
 
     private final EpochContext context;
@@ -38,19 +43,35 @@ final class SuspectIntervalRecorder {
     /** Call it on the epoch's executor, before {@code commands} receives its first command. */
     void start(CommandProcessor commands) {
         Runnable startLoop = () -> loop.start(this::closeIntervalIfClocksAgree);
-        if (clock.isInitiallySuspect()) {
+        if (clock.isSuspect()) {
             commands.suspendUntilRecorded(this::openInterval, startLoop);
         } else {
             startLoop.run();
         }
     }
 
+    /** Call it on the epoch's executor, before the committed chunk can join a checkpoint. */
+    void checkCommitTime(long commitTimeMillis) {
+        if (clock.suspectIfLagging()) {
+            CompletableFuture<?> opened = submitOpening(commitTimeMillis);
+            // Each request is followed by a pass.
+            context.getScheduler()
+                    .start(
+                            "suspect-interval",
+                            () -> loop.runExclusively(
+                                    () -> context.getScheduler().await(opened)));
+        }
+    }
+
     private void openInterval(long startMillis) {
         if (!hasOpenInterval()) {
-            context.getScheduler()
-                    .await(maintenance.submitTransaction(
-                            Urgency.IMMEDIATE, transaction -> transaction.rows().openSuspectInterval(startMillis)));
+            context.getScheduler().await(submitOpening(startMillis));
         }
+    }
+
+    private CompletableFuture<?> submitOpening(long startMillis) {
+        return maintenance.submitTransaction(
+                Urgency.IMMEDIATE, transaction -> transaction.rows().openSuspectInterval(startMillis));
     }
 
     private boolean hasOpenInterval() {
@@ -61,13 +82,23 @@ final class SuspectIntervalRecorder {
         if (!hasOpenInterval()) {
             return IDLE_INTERVAL;
         }
-        // The executor orders this against commits: earlier ones precede endMillis, and later ones use the new anchor.
-        OptionalLong endMillis = context.getScheduler().await(context.executor().submit(clock::anchorIfClocksAgree));
+        Scheduler scheduler = context.getScheduler();
+        Optional<CompletableFuture<?>> closing =
+                scheduler.await(context.executor().submit(this::submitClosingIfClocksAgree));
+        closing.ifPresent(scheduler::await);
+        return closing.isPresent() ? IDLE_INTERVAL : POLL_INTERVAL;
+    }
+
+    /**
+     * Runs on the executor, which orders it against commits: earlier ones precede the interval's end, and later ones use
+     * the new anchor and can open only a later interval.
+     */
+    private Optional<CompletableFuture<?>> submitClosingIfClocksAgree() {
+        OptionalLong endMillis = clock.anchorIfClocksAgree();
         if (endMillis.isEmpty()) {
-            return POLL_INTERVAL;
+            return Optional.empty();
         }
-        loop.commitTransaction(
-                Urgency.IMMEDIATE, transaction -> transaction.rows().closeSuspectInterval(endMillis.getAsLong()));
-        return IDLE_INTERVAL;
+        return Optional.of(maintenance.submitTransaction(
+                Urgency.IMMEDIATE, transaction -> transaction.rows().closeSuspectInterval(endMillis.getAsLong())));
     }
 }

@@ -1,6 +1,7 @@
 package io.epochstore.core.segment;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Clock;
@@ -15,12 +16,19 @@ import java.util.OptionalLong;
  * that is not early: the later of the two clocks, at a moment when they differ by at most {@code maxSkew}.
  */
 public final class CommitClock {
+    /** Age retention allows for commit times that are this early. */
+    private static final long MAX_LAG_MILLIS = 2000;
+
     private final ObjectStore store;
     private final Clock clock;
     private final long maxSkewMillis;
-    private final boolean initiallySuspect;
+    private boolean suspect;
+    private boolean lagObserved;
     private long anchorMillis;
     private long anchorNanos;
+
+    /** The latest reading or anchor, less the monotonic clock at that moment. */
+    private long readingOffsetMillis;
 
     public CommitClock(ObjectStore store, Clock clock, Duration maxSkew) {
         this.store = store;
@@ -29,14 +37,27 @@ public final class CommitClock {
         this.anchorNanos = clock.nanoTime();
         long nodeMillis = clock.currentTimeMillis();
         long storeMillis = store.estimateTimeMillis().orElse(nodeMillis);
-        this.initiallySuspect = nodeMillis - storeMillis > maxSkewMillis;
+        this.suspect = nodeMillis - storeMillis > maxSkewMillis;
         // Commit times never decrease, so following a node that is years ahead would stop age retention for years.
-        this.anchorMillis = initiallySuspect ? storeMillis : Math.max(nodeMillis, storeMillis);
+        this.anchorMillis = suspect ? storeMillis : Math.max(nodeMillis, storeMillis);
+        recordReading(anchorMillis, anchorNanos);
     }
 
-    /** Returns whether times may be early by any amount until {@link #anchorIfClocksAgree} first succeeds. */
-    public boolean isInitiallySuspect() {
-        return initiallySuspect;
+    /** Returns whether times may be early by any amount until {@link #anchorIfClocksAgree} next succeeds. */
+    public boolean isSuspect() {
+        return suspect;
+    }
+
+    /**
+     * Becomes suspect, and returns true, if either clock has run ahead of the readings. A suspended machine stops the
+     * monotonic clock and with it the estimate of the store's time, so a reading before the next response is early.
+     */
+    public boolean suspectIfLagging() {
+        long nodeMillis = clock.currentTimeMillis();
+        observeClocks(nodeMillis, store.estimateTimeMillis().orElse(nodeMillis));
+        boolean becomesSuspect = lagObserved && !suspect;
+        suspect |= becomesSuspect;
+        return becomesSuspect;
     }
 
     /** Anchors at the later clock and returns its time, or returns empty if the skew exceeds {@code maxSkew}. */
@@ -49,6 +70,9 @@ public final class CommitClock {
         }
         anchorMillis = Math.max(nodeMillis, storeMillis);
         anchorNanos = nowNanos;
+        suspect = false;
+        lagObserved = false;
+        recordReading(anchorMillis, nowNanos);
         return OptionalLong.of(anchorMillis);
     }
 
@@ -64,11 +88,23 @@ public final class CommitClock {
         // anchorMillis is rounded down, so rounding this down too could make the sum 1 ms early.
         long elapsedMillis = Math.ceilDiv(nowNanos - anchorNanos, MILLISECONDS.toNanos(1));
         long minMillis = Math.min(nodeMillis, anchorMillis + elapsedMillis);
-        if (storeMillis < minMillis) {
-            return minMillis;
+        if (storeMillis >= minMillis) {
+            anchorMillis = storeMillis;
+            anchorNanos = nowNanos;
         }
-        anchorMillis = storeMillis;
-        anchorNanos = nowNanos;
-        return storeMillis;
+        long timeMillis = Math.max(storeMillis, minMillis);
+        observeClocks(nodeMillis, storeMillis);
+        recordReading(timeMillis, nowNanos);
+        return timeMillis;
+    }
+
+    /** Reads the monotonic clock last, so that a pause of this thread is not taken for a lag. */
+    private void observeClocks(long nodeMillis, long storeMillis) {
+        long expectedMillis = readingOffsetMillis + NANOSECONDS.toMillis(clock.nanoTime());
+        lagObserved |= Math.max(nodeMillis, storeMillis) - expectedMillis > MAX_LAG_MILLIS;
+    }
+
+    private void recordReading(long timeMillis, long timeNanos) {
+        readingOffsetMillis = timeMillis - NANOSECONDS.toMillis(timeNanos);
     }
 }

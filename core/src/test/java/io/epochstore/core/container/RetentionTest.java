@@ -12,7 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest {
     @Test
@@ -122,6 +125,31 @@ class RetentionTest {
                 assertThat(getStartOffset(cluster, owner, writer)).isEqualTo(4);
             });
         }
+    }
+
+    /** To a node that was suspended for a day, both wall clocks jump by a day, each when it is next synchronized. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appendCommittedDirectlyAfterSuspensionDoesNotExpireEarly(boolean nodeClockJumpsFirst) {
+        runScenario(cluster -> {
+            Duration suspension = Duration.ofDays(1);
+            Container container = cluster.openContainer("a");
+            Writer writer = createSegment(cluster, container, new RetentionPolicy(300_000, 0));
+            CompletableFuture<Void> release = cluster.holdCreates("a", "/log/");
+            cluster.setNodeClockSkew(nodeClockJumpsFirst ? suspension : Duration.ZERO);
+            CompletableFuture<Long> append = cluster.startAppend(container, writer.newAppend(1, "data"));
+            cluster.sleepMillis(500);
+            cluster.store.setClockSkew(nodeClockJumpsFirst ? Duration.ZERO : suspension);
+            release.complete(null);
+            cluster.await(append);
+            cluster.setNodeClockSkew(suspension);
+            cluster.store.setClockSkew(suspension);
+
+            cluster.sleepMillis(295_000);
+            assertThat(getStartOffset(cluster, container, writer)).isZero();
+            cluster.sleepMillis(35_000);
+            assertThat(getStartOffset(cluster, container, writer)).isEqualTo(4);
+        });
     }
 
     @Test

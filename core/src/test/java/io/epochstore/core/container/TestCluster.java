@@ -32,6 +32,7 @@ import io.epochstore.core.table.TableStore;
 import io.epochstore.core.takeover.RecoveredState;
 import io.epochstore.core.takeover.Takeover;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.simulator.SimulatedObjectStore;
@@ -70,11 +71,13 @@ final class TestCluster {
     final TrackingAllocator allocator = new TrackingAllocator();
     private final Map<String, ContainerRuntime> nodes = new LinkedHashMap<>();
     private final List<Container> containers = new ArrayList<>();
+    private final SkewedClock nodeClock;
 
     private TestCluster(Simulation simulation, Environment environment, ContainerConfig config) {
         this.simulation = simulation;
         this.store = new SimulatedObjectStore(simulation);
-        this.environment = environment;
+        this.nodeClock = new SkewedClock(environment.clock());
+        this.environment = new Environment(nodeClock, environment.random(), environment.scheduler());
         this.config = config;
     }
 
@@ -278,6 +281,11 @@ final class TestCluster {
         containers.remove(container);
     }
 
+    /** Makes the wall clock of all nodes differ from the simulation's time by {@code skew}. */
+    void setNodeClockSkew(Duration skew) {
+        nodeClock.skew = skew;
+    }
+
     void sleepMillis(long millis) {
         environment.scheduler().sleep(Duration.ofMillis(millis));
     }
@@ -295,5 +303,24 @@ final class TestCluster {
         nodes.values()
                 .forEach(node ->
                         assertThat(node.getAppendBudget().getUsedBytes()).isZero());
+    }
+
+    private static final class SkewedClock implements Clock {
+        private final Clock delegate;
+        private Duration skew = Duration.ZERO;
+
+        SkewedClock(Clock delegate) {
+            this.delegate = delegate;
+        }
+
+        @Override
+        public long nanoTime() {
+            return delegate.nanoTime();
+        }
+
+        @Override
+        public long currentTimeMillis() {
+            return delegate.currentTimeMillis() + skew.toMillis();
+        }
     }
 }
