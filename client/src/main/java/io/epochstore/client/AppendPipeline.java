@@ -27,7 +27,8 @@ final class AppendPipeline {
     private final Queue<PendingAppend> submitted = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final Map<Integer, ContainerAppendQueue> queues = new HashMap<>();
-    private final Map<String, AppendStream> streams = new HashMap<>();
+    private final int[] lastBulkIndexByContainer;
+    private final Map<Connection, AppendStream> streams = new HashMap<>();
     private EventLoop.@Nullable Timer timeoutTimer;
 
     AppendPipeline(Transport transport, RoutingTable routes, ClientConfig config) {
@@ -35,6 +36,7 @@ final class AppendPipeline {
         this.routes = routes;
         this.buffer = new AppendBuffer(config.appendBufferBytes, routes.getContainerCount());
         this.pacer = new SendPacer(config.linger, System.nanoTime());
+        this.lastBulkIndexByContainer = new int[routes.getContainerCount()];
         this.timeout = config.requestTimeout;
         transport.getLoop().execute(() -> transport.addCloseListener(this::failAllWriters));
     }
@@ -59,16 +61,32 @@ final class AppendPipeline {
         }
     }
 
-    ContainerAppendQueue getQueue(int containerId) {
-        return queues.computeIfAbsent(containerId, id -> new ContainerAppendQueue(this, id, routes.getRoute(id)));
+    /**
+     * Returns the queue for a writer that has no unacknowledged append. Bulk writers, and all writers while the shared
+     * connection is blocked, use the bulk connections in rotation.
+     */
+    ContainerAppendQueue selectQueue(int containerId, boolean bulkWriter) {
+        ContainerAppendQueue shared = getQueue(containerId, Connection.SHARED_INDEX);
+        if (!bulkWriter && !shared.isStreamBlocked()) {
+            return shared;
+        }
+        lastBulkIndexByContainer[containerId] =
+                lastBulkIndexByContainer[containerId] % Connection.BULK_APPEND_COUNT + 1;
+        return getQueue(containerId, lastBulkIndexByContainer[containerId]);
     }
 
-    AppendStream getStream(String address) {
-        return streams.computeIfAbsent(address, key -> new AppendStream(this, transport, routes, key));
+    ContainerAppendQueue getQueue(int containerId, int connectionIndex) {
+        return queues.computeIfAbsent(
+                connectionIndex * routes.getContainerCount() + containerId,
+                key -> new ContainerAppendQueue(this, containerId, connectionIndex, routes.getRoute(containerId)));
     }
 
-    void removeStream(AppendStream stream) {
-        streams.remove(stream.getAddress(), stream);
+    AppendStream getStream(Connection connection) {
+        return streams.computeIfAbsent(connection, key -> new AppendStream(this, transport, routes, key));
+    }
+
+    void removeStream(Connection connection, AppendStream stream) {
+        streams.remove(connection, stream);
     }
 
     private void drainSubmitted() {
@@ -92,7 +110,7 @@ final class AppendPipeline {
         if (timeoutTimer == null && !buffer.isEmpty()) {
             timeoutTimer = getLoop().schedule(timeout.dividedBy(TIMEOUT_CHECKS_PER_TIMEOUT), () -> {
                 timeoutTimer = null;
-                queues.values().forEach(queue -> queue.expireAppends(timeout));
+                queues.values().forEach(queue -> queue.expireAppends(timeout, System.nanoTime()));
                 scheduleTimeoutCheck();
             });
         }

@@ -13,28 +13,34 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The append stream to one node. It takes appends from its containers' queues in round-robin order, only as fast as
+ * The append stream of one connection. It takes appends from its containers' queues in round-robin order, only as fast as
  * gRPC flow control accepts them, and ends when its last queue detaches. Confined to the event loop.
  */
 final class AppendStream implements NodeCall.Handler<AppendResponse> {
     private final AppendPipeline pipeline;
     private final RoutingTable routes;
-    private final String address;
+    private final Connection connection;
     private final NodeCall<AppendRequest, AppendResponse> call;
     private final Set<ContainerAppendQueue> attachedQueues = new HashSet<>();
     private final Set<ContainerAppendQueue> scheduledQueues = new LinkedHashSet<>();
     private boolean sendScheduled;
+    private boolean blocked;
 
-    AppendStream(AppendPipeline pipeline, Transport transport, RoutingTable routes, String address) {
+    AppendStream(AppendPipeline pipeline, Transport transport, RoutingTable routes, Connection connection) {
         this.pipeline = pipeline;
         this.routes = routes;
-        this.address = address;
-        call = transport.startCall(address, SegmentServiceGrpc.getAppendMethod(), this);
+        this.connection = connection;
+        call = transport.startCall(connection, SegmentServiceGrpc.getAppendMethod(), this);
         call.requestAllResponses();
     }
 
     String getAddress() {
-        return address;
+        return connection.address();
+    }
+
+    /** Returns whether appends wait for room in the send buffer. */
+    boolean isBlocked() {
+        return blocked;
     }
 
     /** Attaches {@code queue} and sends its appends after the current loop task, together with those of other queues. */
@@ -48,39 +54,42 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
         attachedQueues.remove(queue);
         scheduledQueues.remove(queue);
         if (attachedQueues.isEmpty()) {
-            pipeline.removeStream(this);
+            pipeline.removeStream(connection, this);
             call.cancel();
         }
     }
 
     @Override
     public void onReady() {
+        blocked = !call.isReady();
         scheduleSend();
     }
 
     @Override
     public void onResponse(AppendResponse response) {
         if (response.getRepliesCount() > 0) {
-            pipeline.getQueue(ContainerAppendQueue.getContainerOfRequest(
-                            response.getReplies(0).getRequestId()))
+            pipeline.getQueue(
+                            ContainerAppendQueue.getContainerOfRequest(
+                                    response.getReplies(0).getRequestId()),
+                            connection.index())
                     .sampleLatency();
         }
         Map<Integer, ErrorDetail> retryableErrors = new HashMap<>();
         for (AppendReply reply : response.getRepliesList()) {
             int containerId = ContainerAppendQueue.getContainerOfRequest(reply.getRequestId());
-            pipeline.getQueue(containerId).onReply(reply);
+            pipeline.getQueue(containerId, connection.index()).onReply(reply);
             if (reply.hasError() && Errors.isRetryable(reply.getError())) {
                 retryableErrors.put(containerId, reply.getError());
             }
         }
         // A redirect makes a queue ignore its outstanding replies, so those of this message are applied first.
         retryableErrors.forEach(
-                (containerId, error) -> routes.getRoute(containerId).reportFailure(address, error));
+                (containerId, error) -> routes.getRoute(containerId).reportFailure(getAddress(), error));
     }
 
     @Override
     public void onClose(ErrorDetail error) {
-        pipeline.removeStream(this);
+        pipeline.removeStream(connection, this);
         List.copyOf(attachedQueues).forEach(queue -> queue.onStreamFailure(this, error));
     }
 
@@ -108,6 +117,7 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
         }
         if (!batch.isEmpty()) {
             call.send(batch.toRequest());
+            blocked = !call.isReady();
         }
         scheduleSend();
     }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The appends of all writers to one container, in the order in which they are sent. Confined to the event loop.
+ * The appends to one container on one connection, in the order in which they are sent. Confined to the event loop.
  *
  * <p>Retransmission is go-back-N. After a retryable error the queue stops sending, waits for the remaining replies and
  * a backoff, and resends every unresolved append in its original order. When the owner changes or the stream fails, it
@@ -27,10 +27,15 @@ final class ContainerAppendQueue {
     /** A request id is a serial number above the container id, so that a reply needs no look-up table. */
     private static final int CONTAINER_ID_BITS = 16;
 
+    /** Added to the backoff after an overload. A node frees no memory sooner than the store completes an upload. */
+    private static final Duration OVERLOAD_DELAY = Duration.ofMillis(100);
+
     private final AppendPipeline pipeline;
     private final int containerId;
+    private final int connectionIndex;
     private final ContainerRoute route;
     private final Backoff backoff = new Backoff();
+    private final SendWindow window = new SendWindow();
 
     // From oldest to newest, appends are in awaitingRetry, inFlight and unsent. Any of them may already be resolved.
     private final Deque<PendingAppend> awaitingRetry = new ArrayDeque<>();
@@ -40,20 +45,29 @@ final class ContainerAppendQueue {
     /** Replies that arrived before that of the oldest append in flight, by serial number. */
     private final Map<Long, AppendReply> earlyReplies = new HashMap<>();
 
+    /** The first retryable error since the last rewind. It stops the queue even while earlier replies are pending. */
+    private @Nullable ErrorReason refusal;
+
     private long firstInFlightSerial;
     private @Nullable AppendStream stream;
     private EventLoop.@Nullable Timer backoffTimer;
     private @Nullable ErrorDetail lastError;
 
-    ContainerAppendQueue(AppendPipeline pipeline, int containerId, ContainerRoute route) {
+    ContainerAppendQueue(AppendPipeline pipeline, int containerId, int connectionIndex, ContainerRoute route) {
         this.pipeline = pipeline;
         this.containerId = containerId;
+        this.connectionIndex = connectionIndex;
         this.route = route;
         route.addListener(this::onRouteChange);
     }
 
     static int getContainerOfRequest(long requestId) {
         return (int) (requestId & ((1 << CONTAINER_ID_BITS) - 1));
+    }
+
+    /** Returns whether appends wait because the connection or the node accepts no more. */
+    boolean isStreamBlocked() {
+        return stream != null && stream.isBlocked();
     }
 
     void addAppend(PendingAppend append) {
@@ -66,10 +80,10 @@ final class ContainerAppendQueue {
 
     /** Moves appends into {@code batch}, if {@code sender} is still this queue's stream. Returns whether more remain. */
     boolean fillBatch(AppendStream sender, AppendBatch batch) {
-        if (!sender.equals(stream) || !awaitingRetry.isEmpty() || isRedirected()) {
+        if (!sender.equals(stream) || isRetryPending() || isRedirected()) {
             return false;
         }
-        while (!unsent.isEmpty()) {
+        while (!unsent.isEmpty() && window.hasRoom()) {
             if (!batch.hasRoom(unsent.element().payload.size())) {
                 return true;
             }
@@ -79,6 +93,7 @@ final class ContainerAppendQueue {
                 batch.addAppend(append.writer.createHeader(append, requestId), append.payload);
                 append.ambiguousAttemptCount++;
                 inFlight.add(append);
+                window.recordSend(append.sizeBytes);
             }
         }
         return false;
@@ -96,20 +111,31 @@ final class ContainerAppendQueue {
         if (serial < firstInFlightSerial) {
             return;
         }
+        if (refusal == null && reply.hasError() && Errors.isRetryable(reply.getError())) {
+            refusal = reply.getError().getReason();
+            if (refusal == ErrorReason.OVERLOADED) {
+                window.recordOverload();
+            }
+        }
         if (serial > firstInFlightSerial) {
             earlyReplies.put(serial, reply);
             return;
         }
+        boolean windowWasFull = !window.hasRoom();
         AppendReply next = reply;
         while (next != null) {
             firstInFlightSerial++;
-            applyReply(inFlight.remove(), next);
+            PendingAppend append = inFlight.remove();
+            window.recordReply(append.sizeBytes, !next.hasError());
+            applyReply(append, next);
             next = earlyReplies.isEmpty() ? null : earlyReplies.remove(firstInFlightSerial);
         }
         if (inFlight.isEmpty() && isRedirected()) {
             onRouteChange();
-        } else if (inFlight.isEmpty() && !awaitingRetry.isEmpty()) {
+        } else if (inFlight.isEmpty() && isRetryPending()) {
             retryAfterBackoff();
+        } else if (windowWasFull && window.hasRoom()) {
+            requestSend();
         }
     }
 
@@ -127,8 +153,7 @@ final class ContainerAppendQueue {
     }
 
     /** Fails the writer of each append that has been in this queue for longer than {@code timeout}. */
-    void expireAppends(Duration timeout) {
-        long nowNanos = System.nanoTime();
+    void expireAppends(Duration timeout, long nowNanos) {
         long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
         List<PendingAppend> expired = streamAppends()
                 .takeWhile(append -> nowNanos - append.enqueueNanos > timeoutNanos)
@@ -145,12 +170,17 @@ final class ContainerAppendQueue {
     }
 
     private void failWriters(List<PendingAppend> appends, EpochstoreException cause) {
+        // An append that had expired before and still has no reply suggests a stream that will never answer.
+        boolean streamStalled = !inFlight.isEmpty() && inFlight.element().isResolved();
         for (PendingAppend append : appends) {
             if (!append.isResolved()) {
                 append.writer.fail(cause);
             }
         }
-        rewind();
+        // Otherwise the appends of other writers stay in flight, because a resend would add to the congestion.
+        if (streamStalled || inFlight.stream().allMatch(PendingAppend::isResolved)) {
+            rewind();
+        }
         unsent.removeIf(PendingAppend::isResolved);
     }
 
@@ -182,6 +212,10 @@ final class ContainerAppendQueue {
         }
     }
 
+    private boolean isRetryPending() {
+        return refusal != null || !awaitingRetry.isEmpty();
+    }
+
     private boolean isRedirected() {
         return route.isHandoffPending()
                 && stream != null
@@ -194,14 +228,17 @@ final class ContainerAppendQueue {
             return;
         }
         if (stream == null || !stream.getAddress().equals(route.getAddress())) {
+            window.removeLimit();
             rewind();
             requestSend();
         }
     }
 
     private void retryAfterBackoff() {
+        Duration delay =
+                backoff.recordFailure().plus(refusal == ErrorReason.OVERLOADED ? OVERLOAD_DELAY : Duration.ZERO);
         rewind();
-        backoffTimer = pipeline.getLoop().schedule(backoff.recordFailure(), () -> {
+        backoffTimer = pipeline.getLoop().schedule(delay, () -> {
             backoffTimer = null;
             requestSend();
         });
@@ -219,6 +256,8 @@ final class ContainerAppendQueue {
         }
         firstInFlightSerial += inFlight.size();
         earlyReplies.clear();
+        refusal = null;
+        window.clearInFlight();
         awaitingRetry.addAll(inFlight);
         inFlight.clear();
         while (!awaitingRetry.isEmpty()) {
@@ -232,7 +271,7 @@ final class ContainerAppendQueue {
             return;
         }
         if (stream == null) {
-            stream = pipeline.getStream(address);
+            stream = pipeline.getStream(new Connection(address, connectionIndex));
         }
         stream.scheduleQueue(this);
     }

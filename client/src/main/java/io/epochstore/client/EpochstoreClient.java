@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.Routing;
@@ -315,6 +316,11 @@ public final class EpochstoreClient implements AutoCloseable {
                 subscriptionStreams, routes.getRouteOfSegment(segmentId), segmentId, offset, listener, executor);
         loop.execute(subscription::start);
         return subscription;
+    }
+
+    @VisibleForTesting
+    AppendPipeline getAppendPipeline() {
+        return appendPipeline;
     }
 
     private Supplier<Destination> locateSegment(long segmentId) {

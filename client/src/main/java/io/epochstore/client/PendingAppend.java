@@ -10,6 +10,7 @@ final class PendingAppend {
     final WriterSession writer;
     final long sequence;
     final long expectedOffset;
+    final int sizeBytes;
     final int crc32c;
     final CompletableFuture<AppendResult> result = new CompletableFuture<>();
 
@@ -27,6 +28,7 @@ final class PendingAppend {
         this.sequence = sequence;
         this.expectedOffset = expectedOffset;
         this.payload = payload;
+        this.sizeBytes = payload.size();
         this.crc32c = crc32c;
     }
 

@@ -29,6 +29,11 @@ final class RouteWatcher {
     private static final Duration HEARTBEAT_TIMEOUT =
             Duration.ofMillis(ProtocolLimits.ROUTING_HEARTBEAT_MILLIS * 5 / 2);
 
+    /** Several unanswered watches in a row suggest a slow network, on which a fixed timeout might never be met. */
+    private static final int ATTEMPTS_PER_TIMEOUT_INCREASE = 3;
+
+    private static final int MAX_TIMEOUT_MULTIPLE = 8;
+
     private final Transport transport;
     private final EventLoop loop;
     private final List<String> bootstrapAddresses;
@@ -95,6 +100,7 @@ final class RouteWatcher {
         private EventLoop.Timer reconnectTimer = EventLoop.Timer.NONE;
         private @Nullable String address;
         private @Nullable NodeCall<WatchRoutesRequest, RoutingUpdate> call;
+        private int timeoutCount;
 
         /** Connects to the first candidate without a watch. If there is none, waits for the candidates to change. */
         void connectIfIdle() {
@@ -109,7 +115,8 @@ final class RouteWatcher {
             call = transport.startCall(address, RoutingServiceGrpc.getWatchRoutesMethod(), this);
             call.requestResponses(1);
             call.sendLast(WatchRoutesRequest.getDefaultInstance());
-            scheduleReconnect(HEARTBEAT_TIMEOUT);
+            scheduleReconnect(HEARTBEAT_TIMEOUT.multipliedBy(
+                    Math.min(1 + timeoutCount / ATTEMPTS_PER_TIMEOUT_INCREASE, MAX_TIMEOUT_MULTIPLE)));
         }
 
         void disconnect() {
@@ -137,6 +144,7 @@ final class RouteWatcher {
                 return;
             }
             requireNonNull(call).requestResponses(1);
+            timeoutCount = 0;
             if (!update.getStale()) {
                 backoff.recordSuccess();
                 scheduleReconnect(HEARTBEAT_TIMEOUT);
@@ -165,6 +173,9 @@ final class RouteWatcher {
         private void scheduleReconnect(Duration delay) {
             reconnectTimer.cancel();
             reconnectTimer = loop.schedule(delay, () -> {
+                if (call != null) {
+                    timeoutCount++;
+                }
                 disconnect();
                 connectIfIdle();
             });

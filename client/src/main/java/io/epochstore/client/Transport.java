@@ -26,8 +26,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections to the nodes. Range reads have their own connection to each node, so that their data never queues
- * ahead of acknowledgements. Confined to the event loop.
+ * The connections to the nodes. Confined to the event loop.
  */
 final class Transport {
     private static final int RECEIVE_WINDOW_BYTES = 8 << 20;
@@ -42,7 +41,7 @@ final class Transport {
 
     private final EventLoop loop;
     private final ChannelCredentials credentials;
-    private final Map<ChannelKey, ManagedChannel> channels = new HashMap<>();
+    private final Map<Connection, ManagedChannel> channels = new HashMap<>();
     private final Set<Runnable> closeListeners = new LinkedHashSet<>();
     private @Nullable String clusterId;
     private boolean closed;
@@ -62,8 +61,15 @@ final class Transport {
     }
 
     <Q, R> NodeCall<Q, R> startCall(String address, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler) {
+        boolean rangeRead = method.equals(SegmentServiceGrpc.getReadMethod());
+        return startCall(
+                new Connection(address, rangeRead ? Connection.RANGE_READ_INDEX : Connection.SHARED_INDEX),
+                method,
+                handler);
+    }
+
+    <Q, R> NodeCall<Q, R> startCall(Connection key, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler) {
         checkState(!closed, "call %s started after close", method.getFullMethodName());
-        var key = new ChannelKey(address, method.equals(SegmentServiceGrpc.getReadMethod()));
         ManagedChannel channel = channels.computeIfAbsent(key, this::createChannel);
         if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
             // Callers have their own backoff. That of gRPC would ignore a restarted node for up to two minutes.
@@ -73,12 +79,12 @@ final class Transport {
         if (clusterId != null) {
             headers.put(ClusterIdInterceptor.CLUSTER_ID_HEADER, clusterId);
         }
-        return new NodeCall<>(loop, address, channel.newCall(method, CALL_OPTIONS), headers, handler);
+        return new NodeCall<>(loop, key.address(), channel.newCall(method, CALL_OPTIONS), headers, handler);
     }
 
     /** Closes the connections to all addresses except {@code addresses}, once their calls have ended. */
     void retainConnections(Set<String> addresses) {
-        for (ChannelKey key : List.copyOf(channels.keySet())) {
+        for (Connection key : List.copyOf(channels.keySet())) {
             if (!addresses.contains(key.address())) {
                 requireNonNull(channels.remove(key)).shutdown();
             }
@@ -105,7 +111,7 @@ final class Transport {
         channels.clear();
     }
 
-    private ManagedChannel createChannel(ChannelKey key) {
+    private ManagedChannel createChannel(Connection key) {
         HostAndPort address = HostAndPort.fromString(key.address());
         return NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
                 .directExecutor()
@@ -121,6 +127,4 @@ final class Transport {
                 .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .build();
     }
-
-    private record ChannelKey(String address, boolean forRangeReads) {}
 }

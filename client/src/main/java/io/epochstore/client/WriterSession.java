@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * its final fields and {@link #getFailure}.
  */
 final class WriterSession {
+    /** A writer with this many unacknowledged bytes moves to a bulk connection. */
+    static final int BULK_THRESHOLD_BYTES = 2 << 20;
+
     final long segmentId;
     final int containerId;
     final UUID writerId;
@@ -28,6 +31,15 @@ final class WriterSession {
     private final long generation;
     private final Queue<PendingAppend> window = new ArrayDeque<>(2);
     private final Queue<PendingAppend> backlog = new ArrayDeque<>(0);
+
+    /** Changes only while the window is empty, because appends on different connections can overtake each other. */
+    private @Nullable ContainerAppendQueue queue;
+
+    /** Whether the window has reached the bulk threshold since {@link #queue} was selected. */
+    private boolean bulkThresholdReached;
+
+    private boolean bulkWriter;
+    private long windowBytes;
     private long acknowledgedSequence;
     private boolean awaitingCallbacks;
 
@@ -71,10 +83,9 @@ final class WriterSession {
         // A callback that waits for appends delivers nothing meanwhile, so waiting for it would deadlock.
         long baseSequence = loop.isCallbackThreadBlocked() ? acknowledgedSequence : deliveredSequence;
         while (!backlog.isEmpty()
+                && !isDrainingWindow()
                 && backlog.element().sequence - baseSequence <= ProtocolLimits.MAX_UNACKNOWLEDGED_APPENDS) {
-            PendingAppend append = backlog.remove();
-            window.add(append);
-            pipeline.getQueue(containerId).addAppend(append);
+            addToWindow(backlog.remove());
         }
         if (!backlog.isEmpty() && baseSequence < acknowledgedSequence && !awaitingCallbacks) {
             awaitingCallbacks = true;
@@ -83,6 +94,23 @@ final class WriterSession {
                 fillWindow();
             });
         }
+    }
+
+    /** Returns whether new appends wait for an empty window, so that the writer can move to a bulk connection. */
+    private boolean isDrainingWindow() {
+        return bulkThresholdReached && !bulkWriter && !window.isEmpty();
+    }
+
+    private void addToWindow(PendingAppend append) {
+        if (queue == null || window.isEmpty()) {
+            bulkWriter = bulkThresholdReached || append.sizeBytes >= BULK_THRESHOLD_BYTES;
+            bulkThresholdReached = false;
+            queue = pipeline.selectQueue(containerId, bulkWriter);
+        }
+        window.add(append);
+        windowBytes += append.sizeBytes;
+        bulkThresholdReached |= windowBytes >= BULK_THRESHOLD_BYTES;
+        queue.addAppend(append);
     }
 
     /** Returns whether every earlier append of this writer is acknowledged. */
@@ -109,6 +137,7 @@ final class WriterSession {
 
     void acknowledgeOldest(long offset) {
         PendingAppend append = window.remove();
+        windowBytes -= append.sizeBytes;
         acknowledgedSequence = append.sequence;
         resolveAppend(append, () -> {
             append.result.complete(new AppendResult(append.sequence, offset));

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A gRPC server on a loopback port. It queues every request, and the test decides whether and how to respond. */
 final class ScriptedNode implements AutoCloseable {
@@ -58,6 +59,7 @@ final class ScriptedNode implements AutoCloseable {
 
     private final List<Exchange<WatchRoutesRequest, RoutingUpdate>> watches = new ArrayList<>();
     private final RoutingUpdate.Builder routes = RoutingUpdate.newBuilder().setContainerCount(CONTAINER_COUNT);
+    private final AtomicBoolean nextAppendStreamBlocked = new AtomicBoolean();
     private final Server server;
 
     ScriptedNode(String clusterId) throws IOException {
@@ -100,6 +102,11 @@ final class ScriptedNode implements AutoCloseable {
 
     synchronized boolean isWatched() {
         return watches.stream().anyMatch(watch -> !watch.responses().isCancelled());
+    }
+
+    /** Leaves the next append stream unread, so that flow control blocks it. */
+    void blockNextAppendStream() {
+        nextAppendStreamBlocked.set(true);
     }
 
     /** Waits for {@code count} appends, however they are batched. */
@@ -239,6 +246,9 @@ final class ScriptedNode implements AutoCloseable {
 
         @Override
         public StreamObserver<AppendRequest> append(StreamObserver<AppendResponse> responses) {
+            if (nextAppendStreamBlocked.getAndSet(false)) {
+                ignoreCancellation(responses).disableAutoRequest();
+            }
             return queueRequests(appends, responses);
         }
 
