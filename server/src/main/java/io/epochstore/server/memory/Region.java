@@ -6,7 +6,7 @@ import io.epochstore.server.memory.FreeRanges.Range;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Address space whose huge pages become resident on first use, and stay so until they are discarded. Thread-safe. */
 final class Region {
@@ -33,41 +33,39 @@ final class Region {
         return residentBytes;
     }
 
-    /** Returns a range of at least {@code sizeBytes}, or empty if no contiguous space is left. */
-    synchronized Optional<Range> allocateRange(int sizeBytes) {
-        Optional<Range> allocated =
-                freeRanges.allocateRange((long) Math.ceilDiv(sizeBytes, ALIGNMENT_BYTES) * ALIGNMENT_BYTES);
-        if (allocated.isPresent()) {
-            Range range = allocated.get();
-            usedBytes += range.length();
+    /** Returns a range of at least {@code sizeBytes}, or null if no contiguous space is left. */
+    synchronized @Nullable Range allocateRange(int sizeBytes) {
+        Range range = freeRanges.allocateRange((long) Math.ceilDiv(sizeBytes, ALIGNMENT_BYTES) * ALIGNMENT_BYTES);
+        if (range != null) {
+            usedBytes += range.getLength();
             int endPage = (int) Math.ceilDiv(range.getEndOffset(), HUGE_PAGE_BYTES);
-            int firstAbsentPage = residentPages.nextClearBit((int) (range.offset() / HUGE_PAGE_BYTES));
+            int firstAbsentPage = residentPages.nextClearBit((int) (range.getOffset() / HUGE_PAGE_BYTES));
             if (firstAbsentPage < endPage) {
                 setResident(firstAbsentPage, endPage, true);
             }
         }
-        return allocated;
+        return range;
     }
 
     synchronized void freeRange(Range range) {
+        usedBytes -= range.getLength();
         freeRanges.freeRange(range);
-        usedBytes -= range.length();
     }
 
     ByteBuffer sliceMemory(Range range, int sizeBytes) {
-        return memory.asSlice(range.offset(), sizeBytes).asByteBuffer();
+        return memory.asSlice(range.getOffset(), sizeBytes).asByteBuffer();
     }
 
     /** Discards unused pages until at most {@code maxResidentBytes} are resident, first those that best fit takes last. */
     synchronized void discardFreePages(long maxResidentBytes) {
-        for (Range range : freeRanges.findLongRanges(HUGE_PAGE_BYTES)) {
-            long firstPage = Math.ceilDiv(range.offset(), HUGE_PAGE_BYTES);
+        freeRanges.visitLongRanges(HUGE_PAGE_BYTES, range -> {
+            long firstPage = Math.ceilDiv(range.getOffset(), HUGE_PAGE_BYTES);
             int page = residentPages.previousSetBit((int) (range.getEndOffset() / HUGE_PAGE_BYTES) - 1);
             for (; page >= firstPage && residentBytes > maxResidentBytes; page = residentPages.previousSetBit(page)) {
                 NativeMemory.discardPages(memory.asSlice(page * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES));
                 setResident(page, page + 1, false);
             }
-        }
+        });
     }
 
     private void setResident(int firstPage, int endPage, boolean resident) {

@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBufAllocatorMetric;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.buffer.UnpooledUnsafeDirectByteBuf;
 import io.netty.util.internal.PlatformDependent;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -26,12 +25,19 @@ public final class RegionAllocator extends AbstractByteBufAllocator implements B
     /** Trimming the C heap takes milliseconds, so it must gain at least this much. */
     private static final long MIN_TRIM_BYTES = 32 << 20;
 
+    /** The fallback's usage is expensive to read, so it is sampled after allocations of this total size. */
+    private static final long SAMPLE_INTERVAL_BYTES = 4 << 20;
+
+    private static final int MIN_SAMPLE_WEIGHT_BYTES = 32 << 10;
+
     private final long limitBytes;
     private final Region region;
     private final ByteBufAllocator fallback;
     private final ByteBufAllocatorMetric fallbackMetric;
-    /** The fallback's peak since the last trim. The C library may keep all of it resident. */
-    private final AtomicLong fallbackPeakBytes = new AtomicLong();
+    private final AtomicLong unsampledBytes = new AtomicLong();
+    private volatile long fallbackBytes;
+    /** The fallback's peak since the last trim. The C library may keep all of it resident. Guarded by this. */
+    private long fallbackPeakBytes;
 
     /**
      * Reserves {@code limitBytes} of address space until the process exits.
@@ -46,7 +52,12 @@ public final class RegionAllocator extends AbstractByteBufAllocator implements B
         this.fallbackMetric = ((ByteBufAllocatorMetricProvider) fallback).metric();
     }
 
-    /** The direct memory in use consists of the region's unreleased buffers and of all that the fallback holds. */
+    /** Returns the part of the region that unreleased buffers occupy. */
+    long getUsedRegionBytes() {
+        return region.getUsedBytes();
+    }
+
+    /** The direct memory in use consists of the region's unreleased buffers and of the fallback's latest sample. */
     @Override
     public ByteBufAllocatorMetric metric() {
         return new ByteBufAllocatorMetric() {
@@ -57,7 +68,7 @@ public final class RegionAllocator extends AbstractByteBufAllocator implements B
 
             @Override
             public long usedDirectMemory() {
-                return region.getUsedBytes() + fallbackMetric.usedDirectMemory();
+                return region.getUsedBytes() + fallbackBytes;
             }
         };
     }
@@ -74,29 +85,30 @@ public final class RegionAllocator extends AbstractByteBufAllocator implements B
 
     @Override
     protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
-        Optional<Range> range = initialCapacity == maxCapacity && PlatformDependent.hasUnsafe()
+        Range range = initialCapacity == maxCapacity && PlatformDependent.hasUnsafe()
                 ? region.allocateRange(initialCapacity)
-                : Optional.empty();
-        ByteBuf buffer = range.isPresent()
-                ? new RegionBuffer(range.get(), initialCapacity).clear()
+                : null;
+        ByteBuf buffer = range != null
+                ? new RegionBuffer(range, initialCapacity).clear()
                 : fallback.directBuffer(initialCapacity, maxCapacity);
-        limitResidentMemory();
+        if (unsampledBytes.addAndGet(Math.max(initialCapacity, MIN_SAMPLE_WEIGHT_BYTES)) >= SAMPLE_INTERVAL_BYTES) {
+            unsampledBytes.set(0);
+            limitResidentMemory();
+        }
         return buffer;
     }
 
-    private void limitResidentMemory() {
-        long fallbackBytes = fallbackMetric.usedDirectMemory();
-        long peakBytes = fallbackPeakBytes.get();
-        if (fallbackBytes > peakBytes) {
-            peakBytes = fallbackPeakBytes.accumulateAndGet(fallbackBytes, Math::max);
-        }
-        if (region.getResidentBytes() + peakBytes <= limitBytes) {
+    private synchronized void limitResidentMemory() {
+        fallbackBytes = fallbackMetric.usedDirectMemory();
+        fallbackPeakBytes = Math.max(fallbackPeakBytes, fallbackBytes);
+        if (region.getResidentBytes() + fallbackPeakBytes <= limitBytes) {
             return;
         }
-        if (peakBytes - fallbackBytes >= MIN_TRIM_BYTES && fallbackPeakBytes.compareAndSet(peakBytes, fallbackBytes)) {
+        if (fallbackPeakBytes - fallbackBytes >= MIN_TRIM_BYTES) {
             NativeMemory.trimHeap();
+            fallbackPeakBytes = fallbackBytes;
         }
-        region.discardFreePages(limitBytes - fallbackPeakBytes.get());
+        region.discardFreePages(limitBytes - fallbackPeakBytes);
     }
 
     private final class RegionBuffer extends UnpooledUnsafeDirectByteBuf {

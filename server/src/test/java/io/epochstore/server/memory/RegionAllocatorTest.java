@@ -31,7 +31,7 @@ class RegionAllocatorTest {
 
     @AfterEach
     void checkForLeaks() {
-        assertThat(getUsedRegionBytes()).isZero();
+        assertThat(allocator.getUsedRegionBytes()).isZero();
         assertThat(fallback.metric().usedDirectMemory()).isZero();
     }
 
@@ -49,7 +49,7 @@ class RegionAllocatorTest {
         }
         live.forEach(Allocation::verifyAndRelease);
         ByteBuf whole = allocateFixed(REGION_BYTES);
-        assertThat(getUsedRegionBytes()).isEqualTo(REGION_BYTES);
+        assertThat(allocator.getUsedRegionBytes()).isEqualTo(REGION_BYTES);
         whole.release();
     }
 
@@ -60,6 +60,7 @@ class RegionAllocatorTest {
         low.release();
         ByteBuf large = allocateFixed(REGION_BYTES / 2 + 1);
         assertThat(fallback.metric().usedDirectMemory()).isEqualTo(large.capacity());
+        assertThat(allocator.metric().usedDirectMemory()).isEqualTo(large.capacity() + allocator.getUsedRegionBytes());
         middle.release();
         large.release();
     }
@@ -70,7 +71,7 @@ class RegionAllocatorTest {
         long address = buffer.memoryAddress();
         ByteBuf slice = buffer.retainedSlice(0, 1);
         buffer.release();
-        assertThat(getUsedRegionBytes()).isEqualTo(REGION_BYTES);
+        assertThat(allocator.getUsedRegionBytes()).isEqualTo(REGION_BYTES);
         slice.release();
         ByteBuf successor = allocateFixed(BUFFER_BYTES);
         assertThat(successor.memoryAddress()).isEqualTo(address);
@@ -81,7 +82,7 @@ class RegionAllocatorTest {
     @Test
     void growableBufferUsesFallback() {
         ByteBuf buffer = allocator.buffer(BUFFER_BYTES).writeZero(2 * BUFFER_BYTES);
-        assertThat(getUsedRegionBytes()).isZero();
+        assertThat(allocator.getUsedRegionBytes()).isZero();
         buffer.release();
     }
 
@@ -105,10 +106,6 @@ class RegionAllocatorTest {
         int value = buffer.getByte(0);
         buffer.release();
         return value;
-    }
-
-    private long getUsedRegionBytes() {
-        return allocator.metric().usedDirectMemory() - fallback.metric().usedDirectMemory();
     }
 
     private ByteBuf allocateFixed(int capacity) {
