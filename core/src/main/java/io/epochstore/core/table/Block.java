@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.AbstractIterator;
 import io.epochstore.core.layout.BinaryReader;
 import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.runtime.BinarySearch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;

@@ -6,6 +6,7 @@ import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.TableChunkDescriptor;
 import io.epochstore.core.layout.TableKey;
+import io.epochstore.runtime.BinarySearch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.epochstore.core.table;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.layout.TableChunkDescriptor;
+import io.epochstore.runtime.BinarySearch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

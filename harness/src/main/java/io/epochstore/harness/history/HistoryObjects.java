@@ -9,6 +9,7 @@ import io.epochstore.emulator.storage.ObjectReader;
 import io.epochstore.emulator.storage.VirtualObjects;
 import io.epochstore.objectstore.StripedObjectStore;
 import io.epochstore.objectstore.s3.StoreUri;
+import io.epochstore.runtime.BinarySearch;
 import io.netty.buffer.ByteBuf;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,10 +106,10 @@ public final class HistoryObjects implements VirtualObjects {
         int runStart = 0;
         for (long offsetLimit = 10; runStart < segment.chunkCount(); offsetLimit *= 10) {
             int runEnd = (int) Math.min(segment.chunkCount(), Math.ceilDiv(offsetLimit, History.CHUNK_BYTES));
-            int firstIndex = BinarySearch.findFirstIndex(
+            int firstIndex = BinarySearch.findPartitionPoint(
                     runStart,
                     runEnd,
-                    index -> ObjectInfo.compareKeys(formatKey(new HistoryChunk(segment, index)), firstKey) >= 0);
+                    index -> ObjectInfo.compareKeys(formatKey(new HistoryChunk(segment, index)), firstKey) < 0);
             runs.add(IntStream.range(firstIndex, runEnd)
                     .mapToObj(index -> new HistoryChunk(segment, index))
                     .filter(this::isPresent)

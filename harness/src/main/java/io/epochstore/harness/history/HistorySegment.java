@@ -2,6 +2,7 @@ package io.epochstore.harness.history;
 
 import io.epochstore.core.chunk.SegmentChunkFormat;
 import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.runtime.BinarySearch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
@@ -58,8 +59,8 @@ public final class HistorySegment {
 
     /** Returns the first offset that committed at or after {@code timeMillis}, or {@link #length} if there is none. */
     public long findOffset(long timeMillis) {
-        long chunkIndex = BinarySearch.findFirstIndex(
-                0, (int) chunkCount, index -> new HistoryChunk(this, index).getCommitTimeMillis() >= timeMillis);
+        long chunkIndex = BinarySearch.findPartitionPoint(
+                (int) chunkCount, index -> new HistoryChunk(this, index).getCommitTimeMillis() < timeMillis);
         return chunkIndex * History.CHUNK_BYTES;
     }
 

@@ -3,6 +3,7 @@ package io.epochstore.harness.trace;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
 
+import io.epochstore.runtime.BinarySearch;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -74,17 +75,7 @@ final class AppendLog {
 
     /** Returns the index of the first append that ends above {@code offset}, or the count if there is none. */
     private int findIndex(long offset) {
-        int low = 0;
-        int high = count;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (getOffset(fields, middle + 1) > offset) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-        }
-        return low;
+        return BinarySearch.findPartitionPoint(count, index -> getOffset(fields, index + 1) <= offset);
     }
 
     private long getOffset(long[] source, int index) {
