@@ -1,6 +1,7 @@
 package io.epochstore.core.checkpoint;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.segment.CommittedState;
 import io.epochstore.core.segment.EpochContext;
 import io.epochstore.core.segment.LiveChunk;
 import io.epochstore.core.segment.OneShotTimer;
@@ -19,9 +20,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * intents.
  */
 public final class Checkpointer implements AutoCloseable {
+    /** Inherited log is read back within the recovery budget, so its checkpoints are smaller. */
+    private static final int MAX_INHERITED_BYTES = 64_000_000;
+
     private final EpochContext context;
     private final CheckpointSettings settings;
     private final CheckpointUploader uploader;
+    private final CommittedState state;
     private final Publisher publisher;
     private final Deque<LiveChunk> unstarted = new ArrayDeque<>();
     private final Deque<CompletableFuture<UploadedCheckpoint>> uploads = new ArrayDeque<>();
@@ -42,11 +47,13 @@ public final class Checkpointer implements AutoCloseable {
     public Checkpointer(
             EpochContext context,
             CheckpointSettings settings,
+            CommittedState state,
             VersionSet versions,
             Publisher publisher,
             MemoryBudget recoveryBudget) {
         this.context = context;
         this.settings = settings;
+        this.state = state;
         this.publisher = publisher;
         this.uploader = new CheckpointUploader(context, versions, recoveryBudget, settings.segmentChunkBytes());
         this.timer = new OneShotTimer(context.executor(), this::requestCheckpoint);
@@ -102,7 +109,10 @@ public final class Checkpointer implements AutoCloseable {
             unpublishedCount++;
             uploads.addLast(context.getScheduler()
                     .fork("checkpoint", () -> context.runWithPinnedInputs(() -> uploader.upload(log))));
-            context.executeAfter(uploads.getLast(), _ -> publishUploaded());
+            context.executeAfter(uploads.getLast(), _ -> {
+                if (!Boolean.getBoolean("x.late")) state.releaseContents(log);
+                publishUploaded();
+            });
         }
         if (!unstarted.isEmpty()) {
             timer.startIfIdle(settings.maxDelay());
@@ -117,12 +127,15 @@ public final class Checkpointer implements AutoCloseable {
 
     private List<LiveChunk> takePrefix() {
         List<LiveChunk> prefix = new ArrayList<>();
+        int maxBytes = unstarted.getFirst().getHeader().key().epoch() < context.epoch()
+                ? Math.min(settings.logBytes(), MAX_INHERITED_BYTES)
+                : settings.logBytes();
         long sizeBytes = 0;
         do {
             prefix.add(unstarted.removeFirst());
             sizeBytes += prefix.getLast().getHeader().sizeBytes();
         } while (!unstarted.isEmpty()
-                && sizeBytes + unstarted.getFirst().getHeader().sizeBytes() <= settings.logBytes());
+                && sizeBytes + unstarted.getFirst().getHeader().sizeBytes() <= maxBytes);
         unstartedBytes -= sizeBytes;
         bufferedBytes.accumulateAndGet(
                 unstarted.stream().mapToLong(LiveChunk::getChargedBytes).sum(), Math::min);

@@ -9,12 +9,13 @@ import java.util.List;
 /**
  * Divides consecutive extents of one segment into jobs. Not thread-safe; single use.
  *
- * <p>A job is a run of packed extents. It also absorbs each preceding small chunk that is at most twice as large as what
- * it has so far. A slow segment's small chunks therefore shrink geometrically toward its end, and both their number and
- * the rewrites of each byte are logarithmic.
+ * <p>A job is a run of packed extents. It can also absorb each preceding small chunk that is at most twice as large as what
+ * it has so far, so both the number of a slow segment's small chunks and the rewrites of each byte are logarithmic. It does
+ * so only when that removes several chunks at once, which divides the rewrites by about three.
  */
 final class ExtentGrouper {
     private static final int MERGE_RATIO = 2;
+    private static final int MIN_ABSORBED_CHUNKS = Integer.getInteger("x.absorb", 4);
 
     private final CompactionSettings settings;
     private final long segmentStartOffset;
@@ -63,10 +64,11 @@ final class ExtentGrouper {
         if (run.isEmpty()) {
             return;
         }
+        List<ExtentRow> packed = List.copyOf(run);
         while (!precedingSmallChunks.isEmpty() && canAbsorb(precedingSmallChunks.getLast())) {
             run.addFirst(precedingSmallChunks.removeLast());
         }
-        jobs.add(new CompactionJob(List.copyOf(run)));
+        jobs.add(new CompactionJob(run.size() - packed.size() >= MIN_ABSORBED_CHUNKS ? List.copyOf(run) : packed));
         run.clear();
         precedingSmallChunks.clear();
     }

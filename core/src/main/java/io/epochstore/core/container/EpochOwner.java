@@ -71,7 +71,8 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         versions = new VersionSet(context, scope.getTableStore(), state, recovered.journal(), this::onNewVersion);
         publisher = new Publisher(
                 context, scope.getTableStore(), versions, config.checkpoint().maxDelay());
-        checkpointer = new Checkpointer(context, config.checkpoint(), versions, publisher, node.recoveryBudget());
+        checkpointer =
+                new Checkpointer(context, config.checkpoint(), state, versions, publisher, node.recoveryBudget());
         var host = new EpochMaintenanceHost(context, versions, publisher, checkpointer, submitCommand);
         suspectIntervals = new SuspectIntervalRecorder(context, host, commitClock);
         background = new BackgroundWork(node, context, host, retentionPaused);

@@ -50,6 +50,11 @@ public final class CommittedState implements AutoCloseable {
         snapshot = new Snapshot(snapshot.tables(), log);
     }
 
+    /** Frees the bytes of {@code chunks} before their checkpoint is published. Reads then fetch them from the log. */
+    public void releaseContents(List<LiveChunk> chunks) {
+        chunks.forEach(chunk -> chunk.releaseContent(account));
+    }
+
     /** Installs durable {@code tables}, and releases the log chunks that they cover. */
     public void installTables(MetadataView tables, Predicate<LogKey> isLive) {
         List<LiveChunk> log = snapshot.log();

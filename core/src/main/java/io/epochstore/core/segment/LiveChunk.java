@@ -7,16 +7,16 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A committed log chunk that no published checkpoint covers. An inherited chunk has no bytes in memory. Thread-safe. */
+/** A committed log chunk that no published checkpoint covers. An inherited or uploaded chunk has no bytes in memory. Thread-safe. */
 public final class LiveChunk {
     private final LogHeader header;
-    private final long chargedBytes;
+    // Guarded by this.
+    private long chargedBytes;
     private @Nullable LogChunk content;
 
     /** Creates an inherited chunk. */
     LiveChunk(LogHeader header) {
         this.header = header;
-        this.chargedBytes = 0;
     }
 
     /** Takes ownership of {@code content}. */
@@ -43,8 +43,8 @@ public final class LiveChunk {
         return header;
     }
 
-    /** Returns what the chunk holds of the append budget while its bytes are in memory. */
-    public long getChargedBytes() {
+    /** Returns what the chunk holds of the append budget. */
+    public synchronized long getChargedBytes() {
         return chargedBytes;
     }
 
@@ -56,14 +56,23 @@ public final class LiveChunk {
         return Optional.ofNullable(content);
     }
 
+    /** Releases the bytes. The header stays in memory and charged. */
+    void releaseContent(MemoryAccount account) {
+        account.release(dropContent(header.getPayloadBytes()));
+    }
+
     void release(MemoryAccount account) {
-        synchronized (this) {
-            if (content == null) {
-                return;
-            }
+        account.release(dropContent(Long.MAX_VALUE));
+    }
+
+    /** Closes the content, and removes and returns up to {@code maxBytes} of the charge. */
+    private synchronized long dropContent(long maxBytes) {
+        if (content != null) {
             content.close();
             content = null;
         }
-        account.release(chargedBytes);
+        long releasedBytes = Math.min(chargedBytes, maxBytes);
+        chargedBytes -= releasedBytes;
+        return releasedBytes;
     }
 }

@@ -46,21 +46,63 @@ final class Block {
         return rows;
     }
 
-    /** Returns the row or tombstone with {@code key}. */
+    /** Returns the row or tombstone with {@code key}. Compares keys in place, so it decodes no other row. */
     Optional<Row> findRow(byte[] key) {
-        Iterator<Row> rows = seek(KeyBound.before(key));
-        return rows.hasNext()
-                ? Optional.of(rows.next()).filter(row -> Arrays.equals(row.getKey(), key))
-                : Optional.empty();
+        int restartsNotAbove =
+                BinarySearch.findPartitionPoint(restartCount, restart -> compareRestartKey(restart, key) <= 0);
+        BinaryReader reader = openReader(Math.max(0, restartsNotAbove - 1));
+        // The length of the common prefix of key and the previous row's key, which is smaller.
+        int matchLength = 0;
+        while (reader.hasRemaining()) {
+            int sharedLength = reader.readVarInt();
+            int suffixOffset = skipSuffix(reader);
+            // A row that shares more with its predecessor differs from key at the same byte, so it is smaller too.
+            if (sharedLength <= matchLength) {
+                int order = Arrays.compareUnsigned(
+                        bytes, suffixOffset, reader.getPosition(), key, sharedLength, key.length);
+                if (order >= 0) {
+                    return order == 0 ? Optional.of(readRow(key, reader)) : Optional.empty();
+                }
+                matchLength = sharedLength
+                        + Arrays.mismatch(bytes, suffixOffset, reader.getPosition(), key, sharedLength, key.length);
+            }
+            reader.skipBytes(Math.max(0, reader.readVarInt() - 1));
+        }
+        return Optional.empty();
+    }
+
+    private int compareRestartKey(int restart, byte[] key) {
+        BinaryReader reader = openReader(restart);
+        reader.check(reader.readVarInt() == 0, "restart point %s has a shared prefix", restart);
+        int keyOffset = skipSuffix(reader);
+        return Arrays.compareUnsigned(bytes, keyOffset, reader.getPosition(), key, 0, key.length);
+    }
+
+    private BinaryReader openReader(int restart) {
+        var reader = new BinaryReader(objectKey, bytes, 0, rowsSizeBytes);
+        reader.skipBytes(ByteBuffer.wrap(bytes).getInt(rowsSizeBytes + restart * Integer.BYTES));
+        reader.check(reader.hasRemaining(), "restart point %s is at the end of the rows", restart);
+        return reader;
+    }
+
+    /** Advances past the unshared part of a key, and returns its offset. */
+    private static int skipSuffix(BinaryReader reader) {
+        int suffixLength = reader.readVarInt();
+        reader.skipBytes(suffixLength);
+        return reader.getPosition() - suffixLength;
+    }
+
+    private static Row readRow(byte[] key, BinaryReader reader) {
+        int valueTag = reader.readVarInt();
+        return new Row(key, valueTag == 0 ? null : reader.readRawBytes(valueTag - 1));
     }
 
     private final class RowDecoder extends AbstractIterator<Row> {
-        private final BinaryReader reader = new BinaryReader(objectKey, bytes, 0, rowsSizeBytes);
+        private final BinaryReader reader;
         private byte[] key = new byte[0];
 
         RowDecoder(int restart) {
-            reader.skipBytes(ByteBuffer.wrap(bytes).getInt(rowsSizeBytes + restart * Integer.BYTES));
-            reader.check(reader.hasRemaining(), "restart point %s is at the end of the rows", restart);
+            reader = openReader(restart);
         }
 
         byte[] peekKey() {
@@ -77,13 +119,11 @@ final class Block {
                 throw reader.newCorruption(
                         "row shares %d bytes with a key of %d bytes".formatted(sharedLength, key.length));
             }
-            int suffixLength = reader.readVarInt();
-            int suffixOffset = reader.getPosition();
-            reader.skipBytes(suffixLength);
+            int suffixOffset = skipSuffix(reader);
+            int suffixLength = reader.getPosition() - suffixOffset;
             key = Arrays.copyOf(key, sharedLength + suffixLength);
             System.arraycopy(bytes, suffixOffset, key, sharedLength, suffixLength);
-            int valueTag = reader.readVarInt();
-            return new Row(key, valueTag == 0 ? null : reader.readRawBytes(valueTag - 1));
+            return readRow(key, reader);
         }
     }
 }

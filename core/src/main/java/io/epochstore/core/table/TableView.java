@@ -2,9 +2,9 @@ package io.epochstore.core.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.core.layout.TableChunkDescriptor;
 import io.epochstore.core.table.BlockLoader.CacheMode;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
@@ -48,18 +48,19 @@ public final class TableView {
     }
 
     public Optional<Row> get(byte[] key) {
-        return finishLookup(startLookup(key));
+        return finishLookup(startLookup(key, openCursors()));
     }
 
-    /** Looks up {@code keys} in parallel, and returns the results in the same order. */
+    /** Looks up {@code keys} in parallel, and returns the results in the same order. Ascending keys are fastest. */
     public List<Optional<Row>> getAll(List<byte[]> keys) {
         List<Optional<Row>> results = new ArrayList<>(keys.size());
         Queue<List<CompletableFuture<Optional<Row>>>> lookups = new ArrayDeque<>();
+        List<RunCursor> cursors = openCursors();
         for (byte[] key : keys) {
             if (lookups.size() == MAX_CONCURRENT_LOOKUPS) {
                 results.add(finishLookup(lookups.remove()));
             }
-            lookups.add(startLookup(key));
+            lookups.add(startLookup(key, cursors));
         }
         lookups.forEach(lookup -> results.add(finishLookup(lookup)));
         return results;
@@ -84,21 +85,22 @@ public final class TableView {
         return Streams.stream(new MergingIterator(sources)).filter(row -> !row.isTombstone());
     }
 
+    private List<RunCursor> openCursors() {
+        return List.copyOf(Lists.transform(runs, run -> new RunCursor(loader, run)));
+    }
+
     /** Starts a probe of each run, newest first, and stops at the first probe that finds the key in memory. */
-    private List<CompletableFuture<Optional<Row>>> startLookup(byte[] key) {
+    private List<CompletableFuture<Optional<Row>>> startLookup(byte[] key, List<RunCursor> cursors) {
         Optional<Row> change = batch.findRow(key);
         if (change.isPresent()) {
             return List.of(CompletableFuture.completedFuture(change));
         }
         List<CompletableFuture<Optional<Row>>> probes = new ArrayList<>();
-        for (SortedRun run : runs) {
-            for (TableChunkDescriptor chunk : run.findOverlappingChunks(key, key)) {
-                CompletableFuture<Optional<Row>> probe = loader.loadBlockAt(chunk, KeyBound.before(key), CacheMode.FILL)
-                        .thenApply(window -> window.blocks().getFirst().findRow(key));
-                probes.add(probe);
-                if (probe.isDone() && Futures.getCompleted(probe).isPresent()) {
-                    return probes;
-                }
+        for (RunCursor cursor : cursors) {
+            CompletableFuture<Optional<Row>> probe = cursor.findRow(key);
+            probes.add(probe);
+            if (probe.isDone() && Futures.getCompleted(probe).isPresent()) {
+                return probes;
             }
         }
         return probes;
