@@ -11,11 +11,11 @@ import java.util.List;
  *
  * <p>A job is a run of packed extents. It can also absorb each preceding small chunk that is at most twice as large as what
  * it has so far, so both the number of a slow segment's small chunks and the rewrites of each byte are logarithmic. It does
- * so only when that removes several chunks at once, which divides the rewrites by about three.
+ * so only when that removes several chunks at once, which trades a few more chunks for fewer rewrites.
  */
 final class ExtentGrouper {
     private static final int MERGE_RATIO = 2;
-    private static final int MIN_ABSORBED_CHUNKS = Integer.getInteger("x.absorb", 4);
+    private static final int MIN_ABSORBED_CHUNKS = 4;
 
     private final CompactionSettings settings;
     private final long segmentStartOffset;

@@ -55,7 +55,7 @@ class ExtentGrouperTest {
             writtenBytes += evictExtent(extents, createPacked(index * 100L, 100, index));
             assertThat(extents).hasSizeLessThanOrEqualTo(10);
         }
-        assertThat(writtenBytes).isLessThan(12L * 1024 * 100);
+        assertThat(writtenBytes).isLessThan(6L * 1024 * 100);
     }
 
     @Example
@@ -77,8 +77,12 @@ class ExtentGrouperTest {
 
     @Example
     void partlyTruncatedChunkIsNotMerged() {
-        ExtentRow packed = createPacked(100, 100, 0);
-        List<ExtentRow> extents = List.of(createChunk(0, 100, TimeIndex.of(100, 0)), packed);
+        ExtentRow packed = createPacked(400, 100, 0);
+        List<ExtentRow> extents = new ArrayList<>();
+        for (int offset = 0; offset < 400; offset += 100) {
+            extents.add(createChunk(offset, 100, TimeIndex.of(offset + 100, 0)));
+        }
+        extents.add(packed);
 
         assertThat(ExtentGrouper.groupExtents(extents, 0, true, SETTINGS)).containsExactly(new CompactionJob(extents));
         assertThat(ExtentGrouper.groupExtents(extents, 1, true, SETTINGS))
