@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Compactor {
     private static final int MAX_CONCURRENT_BATCHES = 4;
-    private static final int MAX_BATCH_SIZE = Integer.getInteger("x.batch", 256);
+    private static final int MAX_BATCH_SIZE = 256;
     private static final int MAX_CONCURRENT_PLANS = 32;
     private static final int MAX_BATCH_EXTENTS = 2 * CompactionJob.MAX_INPUTS;
     private static final int MAX_ROUND_SEGMENTS = 1024;
