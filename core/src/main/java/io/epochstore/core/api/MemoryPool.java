@@ -18,9 +18,9 @@ public final class MemoryPool {
 
     /** Determines the usage of the pool at which a budget stops granting, so that it cannot starve a higher priority. */
     public enum Priority {
-        /** For appends, whose demand is unbounded. */
+        /** For appends and compaction, whose demand is unbounded. */
         LOW(12),
-        /** For data that is read from the store. */
+        /** For reads and checkpoints. */
         NORMAL(14),
         /** For network buffers. The last share covers fragmentation, and the first request of each budget. */
         HIGH(15);

@@ -110,7 +110,7 @@ public final class Checkpointer implements AutoCloseable {
             uploads.addLast(context.getScheduler()
                     .fork("checkpoint", () -> context.runWithPinnedInputs(() -> uploader.upload(log))));
             context.executeAfter(uploads.getLast(), _ -> {
-                if (!Boolean.getBoolean("x.late")) state.releaseContents(log);
+                state.releaseContents(log);
                 publishUploaded();
             });
         }

@@ -53,7 +53,7 @@ public final class ContainerRuntime implements ContainerFactory {
                 new AppendMemory(memoryPool.createBudget(memory.appendBytes(), Priority.LOW)),
                 memoryPool.createBudget(memory.recoveryBytes(), Priority.NORMAL),
                 memoryPool.createBudget(memory.readBytes(), Priority.NORMAL),
-                memoryPool.createBudget(memory.compactionBytes(), Priority.NORMAL),
+                memoryPool.createBudget(memory.compactionBytes(), Priority.LOW),
                 new BlockCache(memory.blockCacheBytes()),
                 new DeletionPacer(environment.clock()));
     }

@@ -48,6 +48,10 @@ public final class LiveChunk {
         return chargedBytes;
     }
 
+    synchronized boolean hasContent() {
+        return content != null;
+    }
+
     /** Returns a reference to the bytes, which the caller closes, or empty if they are not in memory. */
     public synchronized Optional<LogChunk> retainContent() {
         if (content != null) {

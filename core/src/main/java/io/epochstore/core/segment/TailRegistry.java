@@ -247,13 +247,14 @@ public final class TailRegistry {
         subscription.closeCatchUp();
         List<LiveChunk> log = state.getSnapshot().log();
         long missedCount = commitCount - catchUp.commitCount();
+        List<LiveChunk> missed = log.subList((int) Math.max(0, log.size() - missedCount), log.size());
         if (catchUp.target().sealed()) {
             endSubscription(subscription, new TailEvent.EndOfSegment(subscription.id, subscription.nextOffset));
-        } else if (missedCount > log.size()) {
+        } else if (missedCount > log.size() || !missed.stream().allMatch(LiveChunk::hasContent)) {
             awaitingStep.add(subscription);
         } else {
             subscription.state = State.LIVE;
-            for (LiveChunk chunk : log.subList(log.size() - (int) missedCount, log.size())) {
+            for (LiveChunk chunk : missed) {
                 flushEvents();
                 chunk.getHeader()
                         .findSegment(subscription.segmentId)

@@ -116,6 +116,42 @@ class BackpressureTest {
     }
 
     @Test
+    void uploadFreesPayloadsBeforePublication() {
+        runScenario(SMALL_BUDGET, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            CompletableFuture<Void> release = cluster.holdCreates("a", "/table/");
+            for (int sequence = 1; sequence <= 30; sequence++) {
+                cluster.append(container, writer.newAppend(sequence, PAYLOAD));
+                cluster.sleepMillis(1000);
+            }
+
+            assertThat(container.getStatus().backlog().liveLogBytes()).isGreaterThan(300_000);
+            assertThat(cluster.readAll(container, writer)).isEqualTo(PAYLOAD.repeat(30));
+            release.complete(null);
+        });
+    }
+
+    @Test
+    void fastCheckpointIsSplitIntoParallelChunks() {
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            var expected = new StringBuilder();
+            for (int sequence = 1; sequence <= 3; sequence++) {
+                String payload = Integer.toString(sequence).repeat(3_000_000);
+                cluster.append(container, writer.newAppend(sequence, payload));
+                expected.append(payload);
+            }
+            cluster.await(container.checkpointNow());
+
+            assertThat(cluster.findKeys("/segment/")).hasSize(2);
+            assertThat(cluster.readAll(container, writer).contentEquals(expected))
+                    .isTrue();
+        });
+    }
+
+    @Test
     void laterCheckpointIsNotPublishedBeforeEarlierOne() {
         runScenario(
                 ContainerConfig.DEFAULT.withCheckpoint(
