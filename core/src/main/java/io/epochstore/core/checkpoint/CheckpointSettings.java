@@ -17,12 +17,8 @@ public record CheckpointSettings(
         int logBytes, int logChunks, Duration maxDelay, int segmentChunkBytes, int maxConcurrency) {
     private static final int LOG_BYTES_LIMIT = 256_000_000;
 
-    public static final CheckpointSettings DEFAULT = new CheckpointSettings(
-            Integer.getInteger("x.bytes", LOG_BYTES_LIMIT),
-            Integer.getInteger("x.chunks", 256),
-            Duration.ofSeconds(Integer.getInteger("x.delay", 30)),
-            Integer.getInteger("x.direct", 2_000_000),
-            8);
+    public static final CheckpointSettings DEFAULT =
+            new CheckpointSettings(LOG_BYTES_LIMIT, 128, Duration.ofSeconds(15), 2_000_000, 8);
 
     public CheckpointSettings {
         checkArgument(

@@ -28,7 +28,7 @@ public record CompactionSettings(
     public static final CompactionSettings DEFAULT = new CompactionSettings(
             Duration.ofSeconds(10),
             TARGET_CHUNK_BYTES_LIMIT,
-            Integer.getInteger("x.direct", 2_000_000),
+            2_000_000,
             Duration.ofDays(1),
             Duration.ofHours(1),
             Duration.ofMinutes(5),
