@@ -97,9 +97,10 @@ final class ClusterZnodes {
         }
     }
 
-    /** Makes the session's later reads reflect every earlier write. ZooKeeper orders them after this request. */
+    /** Makes the session's later reads reflect every earlier write. */
     void syncWithLeader() throws Exception {
-        curator.sync().forPath(assignmentPath);
+        // Curator's sync runs in the background and drops its failure, after which the next read could be stale.
+        curator.getZookeeperClient().getZooKeeper().sync(assignmentPath);
         changesWatch.fired.set(true);
     }
 
