@@ -2,13 +2,13 @@ package io.epochstore.cli;
 
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.core.layout.ClusterRecord;
-import io.epochstore.core.layout.Format;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.RetryingObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
+import io.epochstore.server.cluster.Coordinator;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -40,10 +40,10 @@ final class FormatCommand implements Runnable {
 
     @Override
     public void run() {
-        if (containerCount < 1 || containerCount > Format.MAX_CONTAINERS) {
+        if (containerCount < 1 || containerCount > Coordinator.MAX_CONTAINERS) {
             throw new ParameterException(
                     spec.commandLine(),
-                    "--containers must be between 1 and " + Format.MAX_CONTAINERS + ", but is " + containerCount);
+                    "--containers must be between 1 and " + Coordinator.MAX_CONTAINERS + ", but is " + containerCount);
         }
         List<StoreUri> uris = store.parseUris();
         Environment environment = SystemEnvironment.create();

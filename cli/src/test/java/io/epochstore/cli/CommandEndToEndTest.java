@@ -244,6 +244,17 @@ class CommandEndToEndTest {
     }
 
     @Test
+    void formatRefusesMoreContainersThanZooKeeperHolds() {
+        runMain(
+                        new byte[0],
+                        "format",
+                        "--containers=16385",
+                        "--store",
+                        cluster.processes().getStoreUri())
+                .assertFailure(ExitCodes.INVALID_INPUT, "between 1 and 16384");
+    }
+
+    @Test
     void nodeRefusesBucketOfAnotherCluster() {
         List<String> buckets = Stream.of("/a0?", "/a1?", "/b0?", "/b1?")
                 .map(prefix -> cluster.processes().getStoreUri().replace("?", prefix))

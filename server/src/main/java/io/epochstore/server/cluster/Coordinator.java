@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * ZooKeeper is unreachable, so owners keep serving.
  */
 public final class Coordinator implements AutoCloseable {
+    /** The assignment is one znode, and that of many more containers can exceed ZooKeeper's request limit of 1 MB. */
+    public static final int MAX_CONTAINERS = 16_384;
+
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final int SESSION_TIMEOUT_MILLIS = 6_000;
     private static final int CONNECTION_TIMEOUT_MILLIS = 1_000;
