@@ -17,6 +17,7 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,12 +37,18 @@ final class Transport {
     /** HTTP/2 writes at most the high mark in one system call, which by default is 64 KiB. */
     private static final WriteBufferWaterMark SOCKET_WRITE_BYTES = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
+    /** Bounds the rate at which the channel to an unreachable node is replaced. */
+    private static final Duration MIN_CHANNEL_AGE = Duration.ofSeconds(1);
+
+    /** Netty would wait 30 s for an address that no longer exists. This allows two retransmissions of the SYN. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 4000;
+
     private static final long KEEPALIVE_SECONDS = 15;
     private static final CallOptions CALL_OPTIONS = CallOptions.DEFAULT.withOnReadyThreshold(SEND_BUFFER_BYTES);
 
     private final EventLoop loop;
     private final ChannelCredentials credentials;
-    private final Map<Connection, ManagedChannel> channels = new HashMap<>();
+    private final Map<Connection, ChannelEntry> channels = new HashMap<>();
     private final Set<Runnable> closeListeners = new LinkedHashSet<>();
     private @Nullable String clusterId;
     private boolean closed;
@@ -70,11 +77,7 @@ final class Transport {
 
     <Q, R> NodeCall<Q, R> startCall(Connection key, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler) {
         checkState(!closed, "call %s started after close", method.getFullMethodName());
-        ManagedChannel channel = channels.computeIfAbsent(key, this::createChannel);
-        if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
-            // Callers have their own backoff. That of gRPC would ignore a restarted node for up to two minutes.
-            channel.resetConnectBackoff();
-        }
+        ManagedChannel channel = prepareChannel(key);
         Metadata headers = new Metadata();
         if (clusterId != null) {
             headers.put(ClusterIdInterceptor.CLUSTER_ID_HEADER, clusterId);
@@ -86,7 +89,7 @@ final class Transport {
     void retainConnections(Set<String> addresses) {
         for (Connection key : List.copyOf(channels.keySet())) {
             if (!addresses.contains(key.address())) {
-                requireNonNull(channels.remove(key)).shutdown();
+                requireNonNull(channels.remove(key)).channel().shutdown();
             }
         }
     }
@@ -107,14 +110,33 @@ final class Transport {
         closed = true;
         List.copyOf(closeListeners).forEach(Runnable::run);
         closeListeners.clear();
-        channels.values().forEach(ManagedChannel::shutdownNow);
+        channels.values().forEach(entry -> entry.channel().shutdownNow());
         channels.clear();
+    }
+
+    /**
+     * Returns a channel that connects now if it is not connected, since callers have their own backoff. That of gRPC would
+     * ignore a restarted node for up to two minutes, and only a new channel forgets that node's old IP address.
+     */
+    private ManagedChannel prepareChannel(Connection key) {
+        ChannelEntry entry = channels.get(key);
+        if (entry != null && entry.channel().getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+            if (System.nanoTime() - entry.createdNanos() < MIN_CHANNEL_AGE.toNanos()) {
+                entry.channel().resetConnectBackoff();
+            } else {
+                channels.remove(key);
+                entry.channel().shutdown();
+            }
+        }
+        return channels.computeIfAbsent(key, absentKey -> new ChannelEntry(createChannel(absentKey), System.nanoTime()))
+                .channel();
     }
 
     private ManagedChannel createChannel(Connection key) {
         HostAndPort address = HostAndPort.fromString(key.address());
         return NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
                 .directExecutor()
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, SOCKET_WRITE_BYTES)
                 .withOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
@@ -127,4 +149,6 @@ final class Transport {
                 .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .build();
     }
+
+    private record ChannelEntry(ManagedChannel channel, long createdNanos) {}
 }
