@@ -6,9 +6,11 @@ import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The settings of a client, which copies them when it connects. Not thread-safe. */
 public final class ClientConfig {
@@ -16,6 +18,10 @@ public final class ClientConfig {
 
     final List<String> bootstrapAddresses;
     ChannelCredentials credentials = InsecureChannelCredentials.create();
+
+    @Nullable
+    InetSocketAddress proxy;
+
     Duration connectTimeout = Duration.ofSeconds(10);
     Duration requestTimeout = Duration.ofMinutes(2);
     Duration maintenanceTimeout = Duration.ofHours(1);
@@ -35,6 +41,14 @@ public final class ClientConfig {
     @CanIgnoreReturnValue
     public ClientConfig setCredentials(ChannelCredentials credentials) {
         this.credentials = credentials;
+        return this;
+    }
+
+    /** Tunnels every connection through an HTTP proxy, with CONNECT. By default, the JVM's proxy settings apply. */
+    @CanIgnoreReturnValue
+    public ClientConfig setProxy(InetSocketAddress proxy) {
+        checkArgument(!proxy.isUnresolved(), "proxy host '%s' is not resolved", proxy.getHostString());
+        this.proxy = proxy;
         return this;
     }
 

@@ -10,14 +10,17 @@ import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
+import io.grpc.HttpConnectProxiedSocketAddress;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.ProxyDetector;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import java.time.Duration;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,13 +52,15 @@ final class Transport {
     private final EventLoop loop;
     private final ChannelCredentials credentials;
     private final Map<Connection, ChannelEntry> channels = new HashMap<>();
+    private final @Nullable InetSocketAddress proxy;
     private final Set<Runnable> closeListeners = new LinkedHashSet<>();
     private @Nullable String clusterId;
     private boolean closed;
 
-    Transport(EventLoop loop, ChannelCredentials credentials) {
+    Transport(EventLoop loop, ChannelCredentials credentials, @Nullable InetSocketAddress proxy) {
         this.loop = loop;
         this.credentials = credentials;
+        this.proxy = proxy;
     }
 
     EventLoop getLoop() {
@@ -137,6 +142,7 @@ final class Transport {
         return NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
                 .directExecutor()
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .proxyDetector(proxy == null ? null : createProxyDetector(proxy))
                 .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, SOCKET_WRITE_BYTES)
                 .withOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
@@ -151,4 +157,11 @@ final class Transport {
     }
 
     private record ChannelEntry(ManagedChannel channel, long createdNanos) {}
+    private static ProxyDetector createProxyDetector(InetSocketAddress proxy) {
+        return target -> HttpConnectProxiedSocketAddress.newBuilder()
+                .setProxyAddress(proxy)
+                .setTargetAddress((InetSocketAddress) target)
+                .build();
+    }
+
 }

@@ -2,6 +2,7 @@ package io.epochstore.cli.bench;
 
 import io.epochstore.harness.benchmark.HostRun;
 import io.epochstore.harness.cluster.NodeHost;
+import io.epochstore.harness.report.HostResult;
 import io.epochstore.harness.report.JsonFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -64,16 +65,17 @@ final class HostCommand implements Callable<Integer> {
         var listener = new ProgressPrinter(command.commandLine().getErr());
         try (HostRun run = new HostRun(scheduleOptions.parseSchedule(), nodeIndex, spec, listener)) {
             String address = run.startNode();
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> writeResult(run), "host-result"));
+            Runtime.getRuntime()
+                    .addShutdownHook(new Thread(() -> run.finishRun().ifPresent(this::writeResult), "host-result"));
             command.commandLine().getOut().println("ready " + address);
             Thread.currentThread().join();
             return ExitCode.OK;
         }
     }
 
-    private void writeResult(HostRun run) {
+    private void writeResult(HostResult result) {
         try {
-            JsonFiles.writeValue(output, run.finishRun());
+            JsonFiles.writeValue(output, result);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write the host result to " + output, e);
         }

@@ -1,10 +1,16 @@
 package io.epochstore.cli.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
 import io.epochstore.harness.trace.ShardTrace;
 import io.epochstore.harness.trace.TraceFile;
 import io.epochstore.harness.workload.Shard;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
@@ -30,6 +36,13 @@ final class LoadCommand implements Callable<Integer> {
     private int shardCount;
 
     @Option(
+            names = "--writer-proxies",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "HTTP proxies on other machines, over which the writers of hot segments are distributed.")
+    private List<String> writerProxies = new ArrayList<>();
+
+    @Option(
             names = "--output",
             required = true,
             paramLabel = "FILE",
@@ -44,8 +57,15 @@ final class LoadCommand implements Callable<Integer> {
                 .generateLoad(
                         scheduleOptions.parseSchedule(),
                         new Shard(shardIndex, shardCount),
-                        historyOptions.loadHistory());
+                        historyOptions.loadHistory(),
+                        writerProxies.stream().map(LoadCommand::resolveProxy).toList());
         TraceFile.writeTrace(trace, output);
         return ReportOptions.toExitCode(trace.violations().toSummary().countAll());
+    }
+
+    private static InetSocketAddress resolveProxy(String text) {
+        HostAndPort address = HostAndPort.fromString(text);
+        checkArgument(address.hasPort(), "proxy address '%s' is not host:port", text);
+        return new InetSocketAddress(address.getHost(), address.getPort());
     }
 }

@@ -1,7 +1,13 @@
 package io.epochstore.cli.bench;
 
-import io.epochstore.harness.benchmark.DistributedBenchmark.Schedule;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.harness.benchmark.Schedule;
+import io.epochstore.harness.benchmark.StartTime;
+import java.nio.file.Path;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -12,10 +18,15 @@ final class ScheduleOptions {
 
     @Option(
             names = "--start-time",
-            required = true,
             paramLabel = "TIME",
             description = "The start of the warmup, such as 2030-01-31T12:00:00Z.")
-    private Instant startTime;
+    private @Nullable Instant startTime;
+
+    @Option(
+            names = "--start-time-file",
+            paramLabel = "FILE",
+            description = "Replaces --start-time: the process prepares, then waits until this file holds the time.")
+    private @Nullable Path startTimeFile;
 
     @Option(
             names = "--gap-seconds",
@@ -25,6 +36,13 @@ final class ScheduleOptions {
     private double gapSeconds;
 
     Schedule parseSchedule() {
-        return new Schedule(workloadOptions.parseWorkload(), startTime, gapSeconds);
+        return new Schedule(workloadOptions.parseWorkload(), selectStartTime(), gapSeconds);
+    }
+
+    private StartTime selectStartTime() {
+        checkArgument((startTime == null) != (startTimeFile == null), "set either --start-time or --start-time-file");
+        return startTime != null
+                ? new StartTime.Fixed(startTime)
+                : new StartTime.FromFile(requireNonNull(startTimeFile));
     }
 }

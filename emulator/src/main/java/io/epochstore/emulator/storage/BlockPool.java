@@ -49,8 +49,8 @@ final class BlockPool {
         }
     }
 
-    /** Grows the pool until {@code sizeBytes} are free and resident. */
-    void preallocateMemory(long sizeBytes) throws StorageFullException {
+    /** Grows the pool until {@code sizeBytes} are free and resident. Allocations wait meanwhile, and do not fail. */
+    synchronized void preallocateMemory(long sizeBytes) throws StorageFullException {
         long capacityBytes = (long) capacityBlocks * BLOCK_BYTES;
         checkArgument(
                 sizeBytes >= 0 && sizeBytes / BLOCK_BYTES <= capacityBlocks,

@@ -10,6 +10,7 @@ public interface BenchmarkListener {
         START_CLUSTER("Starting the cluster"),
         PRELOAD("Preloading history"),
         PREPARE("Opening segments and writers"),
+        AWAIT_START("Waiting for the start time"),
         WARMUP("Warming up"),
         LOAD("Running the load"),
         SETTLE("Compacting, collecting and auditing"),

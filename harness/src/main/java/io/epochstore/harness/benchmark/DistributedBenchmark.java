@@ -16,8 +16,8 @@ import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.trace.ShardTrace;
 import io.epochstore.harness.workload.Shard;
 import io.epochstore.harness.workload.Workload;
+import java.net.InetSocketAddress;
 import java.net.URI;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -27,22 +27,6 @@ import java.util.concurrent.ExecutionException;
  * follow one wall-clock {@link Schedule}, and exchange their results as files.
  */
 public final class DistributedBenchmark {
-    /**
-     * When the phases of a run start.
-     *
-     * @param startTime the start of the warmup
-     * @param gapSeconds the time between the warmup and the load, in which the warmup's data is settled
-     */
-    public record Schedule(Workload workload, Instant startTime, double gapSeconds) {
-        Interval computeWarmup() {
-            return Interval.ofSeconds(startTime.toEpochMilli() * 1000, workload.warmupSeconds());
-        }
-
-        Interval computeWindow() {
-            return Interval.ofSeconds(computeWarmup().extendBy(gapSeconds).endMicros(), workload.durationSeconds());
-        }
-    }
-
     /** The time that the generators get to finish their last appends before settling starts. */
     private static final double DRAIN_SECONDS = 5;
 
@@ -54,21 +38,23 @@ public final class DistributedBenchmark {
         this.listener = listener;
     }
 
-    /** Generates one shard of the load. */
-    public ShardTrace generateLoad(Schedule schedule, Shard shard, Optional<History> history)
+    /** Generates one shard of the load. The writers of hot segments connect through {@code writerProxies}, if any. */
+    public ShardTrace generateLoad(
+            Schedule schedule, Shard shard, Optional<History> history, List<InetSocketAddress> writerProxies)
             throws InterruptedException, ExecutionException {
         checkHistory(schedule.workload(), history);
         try (LoadGenerator generator =
-                        new LoadGenerator(schedule.workload(), shard, endpoint, HistoryBytes.of(history));
-                var _ = new ProgressReporter(generator, schedule.computeWindow(), listener)) {
-            checkNotStarted(schedule.computeWarmup(), "choose a later start time");
+                new LoadGenerator(schedule.workload(), shard, endpoint, HistoryBytes.of(history), writerProxies)) {
             listener.onPhase(Phase.PREPARE);
             generator.prepare();
-            checkNotStarted(schedule.computeWarmup(), "leave more time to open segments and writers");
-            listener.onPhase(Phase.WARMUP);
-            generator.runWarmup(schedule.computeWarmup().startMicros());
-            listener.onPhase(Phase.LOAD);
-            return generator.runMeasurement(schedule.computeWindow());
+            listener.onPhase(Phase.AWAIT_START);
+            Schedule.Intervals intervals = schedule.awaitIntervals();
+            try (var _ = new ProgressReporter(generator, intervals.window(), listener)) {
+                listener.onPhase(Phase.WARMUP);
+                generator.runWarmup(intervals.warmup().startMicros());
+                listener.onPhase(Phase.LOAD);
+                return generator.runMeasurement(intervals.window());
+            }
         }
     }
 
@@ -78,7 +64,6 @@ public final class DistributedBenchmark {
         if (emulatorEndpoints.isEmpty()) {
             schedule.workload().checkEmulatorUnneeded();
         }
-        checkNotStarted(schedule.computeWarmup(), "choose a later start time");
         try (Emulators emulators = new Emulators(emulatorEndpoints)) {
             // Generators can read history before this process has seen every container serve.
             if (schedule.workload().historyChunksPerContainer() > 0) {
@@ -91,13 +76,14 @@ public final class DistributedBenchmark {
     private ClusterResult observeCluster(Schedule schedule, Emulators emulators)
             throws InterruptedException, ExecutionException {
         try (ClusterRun run = new ClusterRun(schedule.workload(), endpoint, emulators, Optional.empty(), listener)) {
-            checkNotStarted(schedule.computeWarmup(), "leave more time to start the nodes and load the history");
+            listener.onPhase(Phase.AWAIT_START);
+            Schedule.Intervals intervals = schedule.awaitIntervals();
             listener.onPhase(Phase.WARMUP);
-            awaitDrain(schedule.computeWarmup());
+            awaitDrain(intervals.warmup());
             run.settleWarmup();
-            checkNotStarted(schedule.computeWindow(), "leave a longer gap to settle the warmup");
+            Schedule.checkNotAfter(intervals.window().startMicros(), "leave a longer gap to settle the warmup");
             listener.onPhase(Phase.LOAD);
-            return run.runMeasurement(schedule.computeWindow(), () -> awaitDrain(schedule.computeWindow()));
+            return run.runMeasurement(intervals.window(), () -> awaitDrain(intervals.window()));
         }
     }
 
@@ -127,10 +113,5 @@ public final class DistributedBenchmark {
                 "historyChunksPerContainer is %s, but the history file describes %s; pass the file that 'bench preload' wrote",
                 workload.historyChunksPerContainer(),
                 plannedChunks);
-    }
-
-    static void checkNotStarted(Interval phase, String advice) {
-        long lateMillis = (RunClock.readMicros() - phase.startMicros()) / 1000;
-        checkArgument(lateMillis <= 0, "this process is %s ms behind the schedule; %s", lateMillis, advice);
     }
 }

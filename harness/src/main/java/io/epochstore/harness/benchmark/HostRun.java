@@ -2,7 +2,6 @@ package io.epochstore.harness.benchmark;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.harness.benchmark.DistributedBenchmark.Schedule;
 import io.epochstore.harness.cluster.LocalNode;
 import io.epochstore.harness.cluster.NodeHost;
 import io.epochstore.harness.cluster.ResourceUsage;
@@ -15,6 +14,7 @@ import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.trace.ViolationKind;
 import io.epochstore.harness.trace.Violations;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -29,13 +29,14 @@ public final class HostRun implements AutoCloseable {
     private static final double MAX_SETTLE_SECONDS = 6 * 3600;
 
     private final int nodeIndex;
-    private final Interval window;
+    private final Schedule schedule;
     private final BenchmarkListener listener;
     private final List<HostFault> faults;
     private final NodeHost host;
     private final Violations violations = new Violations();
     private final TaskGroup tasks = new TaskGroup(violations::addFailure);
     private final Queue<UsageSample> samples = new ConcurrentLinkedQueue<>();
+    private volatile Optional<Interval> knownWindow = Optional.empty();
 
     public HostRun(Schedule schedule, int nodeIndex, NodeHost.Spec spec, BenchmarkListener listener) {
         int nodeCount = schedule.workload().nodes();
@@ -44,10 +45,9 @@ public final class HostRun implements AutoCloseable {
                 "the index must be from 0 to %s, but is %s",
                 nodeCount - 1,
                 nodeIndex);
-        DistributedBenchmark.checkNotStarted(schedule.computeWarmup(), "choose a later start time");
         this.nodeIndex = nodeIndex;
         this.listener = listener;
-        window = schedule.computeWindow();
+        this.schedule = schedule;
         faults = HostFault.computeSchedule(schedule.workload()).stream()
                 .filter(fault -> fault.nodeIndex() == nodeIndex)
                 .toList();
@@ -57,21 +57,17 @@ public final class HostRun implements AutoCloseable {
     /** Starts the node and the schedule, and returns the node's address once it accepts requests. */
     public String startNode() {
         host.getNode().start();
-        tasks.startTask("usage sampling", this::sampleUsage);
-        tasks.startTask("fault injection", () -> {
-            for (HostFault fault : faults) {
-                injectFault(fault);
-            }
-        });
+        tasks.startTask("fault injection", this::followSchedule);
         return host.getNode().getAddress();
     }
 
-    /** Ends the schedule, kills the node and returns the result. */
-    public HostResult finishRun() {
+    /** Ends the schedule, kills the node and returns the result, unless the start time is still unknown. */
+    public Optional<HostResult> finishRun() {
         close();
         addSample();
         host.describeUnexpectedExits().forEach(exit -> violations.add(ViolationKind.UNEXPECTED_EXIT, "%s", exit));
-        return new HostResult(nodeIndex, window, List.copyOf(samples), violations.toSummary());
+        return knownWindow.map(
+                window -> new HostResult(nodeIndex, window, List.copyOf(samples), violations.toSummary()));
     }
 
     @Override
@@ -80,7 +76,17 @@ public final class HostRun implements AutoCloseable {
         host.close();
     }
 
-    private void injectFault(HostFault fault) throws InterruptedException {
+    private void followSchedule() throws InterruptedException {
+        listener.onPhase(BenchmarkListener.Phase.AWAIT_START);
+        Interval window = schedule.awaitIntervals().window();
+        knownWindow = Optional.of(window);
+        tasks.startTask("usage sampling", () -> sampleUsage(window));
+        for (HostFault fault : faults) {
+            injectFault(fault, window);
+        }
+    }
+
+    private void injectFault(HostFault fault, Interval window) throws InterruptedException {
         LocalNode node = host.getNode();
         long endMicros = window.resolveTime(fault.endSeconds());
         RunClock.sleepUntil(window.resolveTime(fault.startSeconds()));
@@ -105,7 +111,7 @@ public final class HostRun implements AutoCloseable {
         listener.onFault(fault.type() + " of " + node.getId() + " ends");
     }
 
-    private void sampleUsage() throws InterruptedException {
+    private void sampleUsage(Interval window) throws InterruptedException {
         long endMicros = window.extendBy(MAX_SETTLE_SECONDS).endMicros();
         for (long micros = window.startMicros(); micros <= endMicros; micros += SAMPLE_INTERVAL_MICROS) {
             RunClock.sleepUntil(micros);

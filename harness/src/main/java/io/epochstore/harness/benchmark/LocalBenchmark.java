@@ -164,7 +164,8 @@ public final class LocalBenchmark {
             throws InterruptedException, ExecutionException {
         ClusterEndpoint endpoint = cluster.getEndpoint();
         try (ClusterRun clusterRun = new ClusterRun(workload, endpoint, emulators, Optional.of(cluster), listener);
-                LoadGenerator generator = new LoadGenerator(workload, Shard.ALL, endpoint, HistoryBytes.of(history))) {
+                LoadGenerator generator =
+                        new LoadGenerator(workload, Shard.ALL, endpoint, HistoryBytes.of(history), List.of())) {
             listener.onPhase(Phase.PREPARE);
             generator.prepare();
             listener.onPhase(Phase.WARMUP);

@@ -17,6 +17,7 @@ import io.epochstore.harness.trace.Violations;
 import io.epochstore.harness.workload.SegmentPlan;
 import io.epochstore.harness.workload.Shard;
 import io.epochstore.harness.workload.Workload;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -38,6 +39,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final LoadContext context;
     private final Workload workload;
     private final AppendSenders senders;
+    private final WriterProxies proxies;
     private final TailReaders tailReaders;
     private final SegmentSet segments;
     private final RandomReaders randomReaders;
@@ -46,7 +48,12 @@ public final class LoadGenerator implements AutoCloseable {
     private long warmupStartMicros;
 
     /** Connects to the cluster that has a node at any of {@code endpoint}. */
-    public LoadGenerator(Workload workload, Shard shard, ClusterEndpoint endpoint, PreloadedBytes preloadedBytes) {
+    public LoadGenerator(
+            Workload workload,
+            Shard shard,
+            ClusterEndpoint endpoint,
+            PreloadedBytes preloadedBytes,
+            List<InetSocketAddress> writerProxies) {
         checkArgument(
                 shard.count() <= workload.segments(),
                 "%s shards exceed %s segments",
@@ -63,8 +70,9 @@ public final class LoadGenerator implements AutoCloseable {
                 new ProgressMeter(),
                 new LongAccumulator(Math::max, 0));
         senders = new AppendSenders(context, createClientConfig(workload, endpoint));
+        proxies = new WriterProxies(context, createClientConfig(workload, endpoint), writerProxies);
         tailReaders = new TailReaders(violations);
-        segments = new SegmentSet(context, senders::getClient, tailReaders);
+        segments = new SegmentSet(context, senders::getClient, proxies, tailReaders);
         randomReaders = new RandomReaders(context, segments);
         catchUpTasks = new TaskGroup(violations::addFailure);
     }
@@ -142,6 +150,7 @@ public final class LoadGenerator implements AutoCloseable {
         catchUpTasks.close();
         tailReaders.close();
         senders.close();
+        proxies.close();
     }
 
     /** Waits for all requests. The completeness checks report whatever is still missing after the timeout. */

@@ -21,6 +21,7 @@ import java.util.random.RandomGenerator;
 final class LoadSegment {
     private final LoadContext context;
     private final EpochstoreClient client;
+    private final WriterProxies proxies;
     private final int index;
     private final SegmentTrace trace;
     private final VerifyingReader reader;
@@ -30,9 +31,10 @@ final class LoadSegment {
 
     private volatile boolean sealRequested;
 
-    LoadSegment(LoadContext context, EpochstoreClient client, int index, SegmentTrace trace) {
+    LoadSegment(LoadContext context, EpochstoreClient client, WriterProxies proxies, int index, SegmentTrace trace) {
         this.context = context;
         this.client = client;
+        this.proxies = proxies;
         this.index = index;
         this.trace = trace;
         this.reader = new VerifyingReader(client, trace);
@@ -117,8 +119,11 @@ final class LoadSegment {
 
     private List<LoadWriter> openWriters(List<Integer> numbers) throws InterruptedException, ExecutionException {
         List<CompletableFuture<SegmentWriter>> requests = numbers.stream()
-                .map(number -> client.openWriter(
-                        trace.getSegment().id(), new UUID(context.workload().seed(), number)))
+                .map(number -> proxies.findClient(index, number)
+                        .orElse(client)
+                        .openWriter(
+                                trace.getSegment().id(),
+                                new UUID(context.workload().seed(), number)))
                 .toList();
         List<LoadWriter> opened = new ArrayList<>();
         for (int position = 0; position < numbers.size(); position++) {

@@ -26,14 +26,20 @@ final class SegmentSet {
 
     private final LoadContext context;
     private final IntFunction<EpochstoreClient> clientByIndex;
+    private final WriterProxies proxies;
     private final TailReaders tailReaders;
     private final List<Integer> indexes;
     private final AtomicReferenceArray<LoadSegment> segments;
     private final Queue<SegmentTrace> traces = new ConcurrentLinkedQueue<>();
 
-    SegmentSet(LoadContext context, IntFunction<EpochstoreClient> clientByIndex, TailReaders tailReaders) {
+    SegmentSet(
+            LoadContext context,
+            IntFunction<EpochstoreClient> clientByIndex,
+            WriterProxies proxies,
+            TailReaders tailReaders) {
         this.context = context;
         this.clientByIndex = clientByIndex;
+        this.proxies = proxies;
         this.tailReaders = tailReaders;
         segments = new AtomicReferenceArray<>(context.workload().segments());
         indexes = IntStream.range(0, segments.length())
@@ -62,7 +68,7 @@ final class SegmentSet {
                 retentionMillis);
         SegmentTrace trace = new SegmentTrace(traced, context.preloadedBytes(), context.violations());
         traces.add(trace);
-        LoadSegment segment = new LoadSegment(context, client, index, trace);
+        LoadSegment segment = new LoadSegment(context, client, proxies, index, trace);
         segment.addWriters(listWriterNumbers(index));
         if (context.plan().getRole(index).tailed()) {
             tailReaders.followSegment(segment);

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 
 import io.epochstore.protocol.Routing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -108,6 +109,16 @@ public final class SegmentPlan {
             }
         }
         return shares;
+    }
+
+    /** Returns each segment's largest share of the appends at any time of the run. */
+    public double[] computePeakShares() {
+        double[] peakShares = computeShares(0);
+        for (long shiftCount = 1; shiftCount <= countShifts(Math.nextDown(workload.durationSeconds())); shiftCount++) {
+            double[] shares = computeShares(shiftCount);
+            Arrays.setAll(peakShares, index -> Math.max(peakShares[index], shares[index]));
+        }
+        return peakShares;
     }
 
     /** Returns each container's share of the appends at {@code seconds} after the end of warmup. */

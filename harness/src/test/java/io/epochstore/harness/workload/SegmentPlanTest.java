@@ -25,6 +25,18 @@ class SegmentPlanTest {
     }
 
     @Test
+    void peakSharesCoverEveryShiftOfTheLoad() {
+        var shifting = new SegmentPlan(Workloads.createWorkload("'zipfExponent': 0.9, 'hotSetShiftSeconds': 5"));
+        double[] before = shifting.computeShares(0);
+        double[] after = shifting.computeShares(1);
+
+        assertThat(shifting.computePeakShares())
+                .containsExactly(IntStream.range(0, before.length)
+                        .mapToDouble(index -> Math.max(before[index], after[index]))
+                        .toArray());
+    }
+
+    @Test
     void exemptSegmentsAreTheColdestAndOccurInEveryContainer() {
         assertThat(streamIndexes(SegmentPlan.Role::exempt)
                         .map(index -> Routing.getContainerOfName(plan.getNames().get(index), 4)))
