@@ -19,8 +19,8 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import java.time.Duration;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -157,11 +157,11 @@ final class Transport {
     }
 
     private record ChannelEntry(ManagedChannel channel, long createdNanos) {}
+
     private static ProxyDetector createProxyDetector(InetSocketAddress proxy) {
         return target -> HttpConnectProxiedSocketAddress.newBuilder()
                 .setProxyAddress(proxy)
                 .setTargetAddress((InetSocketAddress) target)
                 .build();
     }
-
 }
