@@ -5,17 +5,20 @@ import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -47,6 +50,12 @@ public final class HttpTransport implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     /** One periodic check of all connections costs less than a timer for each request. */
     private static final int TIMEOUT_CHECKS_PER_STALL_TIMEOUT = 5;
+
+    /** TLS writes at most the high mark in one system call, which by default is 64 KiB. */
+    private static final WriteBufferWaterMark SOCKET_WRITE_BYTES = new WriteBufferWaterMark(0, 512 << 10);
+
+    /** A TLS connection cannot read in place, and by default reads at most 64 KiB in one system call. */
+    private static final int MAX_TLS_READ_BYTES = 512 << 10;
 
     private final String host;
     private final int port;
@@ -218,7 +227,14 @@ public final class HttpTransport implements AutoCloseable {
         @Override
         protected void initChannel(Channel channel) {
             if (sslContext != null) {
-                channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), host, port));
+                SslHandler tls = sslContext.newHandler(channel.alloc(), host, port);
+                // Encrypts each written buffer as it is, instead of first copying it into buffers of 16 KiB.
+                tls.setWrapDataSize(0);
+                channel.pipeline().addLast(tls);
+                channel.config()
+                        .setWriteBufferWaterMark(SOCKET_WRITE_BYTES)
+                        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 16 << 10, MAX_TLS_READ_BYTES)
+                                .maxMessagesPerRead(4));
             } else {
                 channel.config().setRecvByteBufAllocator(new InPlaceReceiveAllocator(channel.pipeline()));
             }

@@ -3,16 +3,19 @@ package io.epochstore.objectstore.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import java.nio.ByteBuffer;
 
 /**
- * Writes one request in bounded windows, so that TLS never holds an encrypted copy of a whole chunk and a stalled
- * upload is noticed. Confined to the channel's event loop.
+ * Writes one request in bounded windows, between which the event loop serves its other channels. Confined to that loop.
  *
  * <p>A failed write only stops the writer. The connection then reads an early response, or the end of the stream.
  */
 final class RequestWriter {
     private static final int WINDOW_BYTES = 2 * 1024 * 1024;
+
+    /** The unit in which progress is reported, and in which TLS encrypts. */
+    private static final int SLICE_BYTES = 128 * 1024;
 
     private final Channel channel;
     private final ByteBuf body;
@@ -29,8 +32,13 @@ final class RequestWriter {
     /** Starts writing. Holds a reference to the body for as long as the channel may read it. */
     void start(byte[] head) {
         body.retain();
-        writeBuffer(channel.alloc().directBuffer(head.length).writeBytes(head));
-        writeNextWindow();
+        ChannelFuture headWrite =
+                channel.write(channel.alloc().directBuffer(head.length).writeBytes(head));
+        if (body.isReadable()) {
+            writeNextWindow();
+        } else {
+            flushWindow(headWrite);
+        }
     }
 
     /** Returns whether the whole request has been written. */
@@ -38,26 +46,37 @@ final class RequestWriter {
         return complete;
     }
 
-    private void writeBuffer(ByteBuf buffer) {
-        var _ = channel.write(buffer);
+    private void writeNextWindow() {
+        int endIndex = nextIndex + Math.min(WINDOW_BYTES, body.writerIndex() - nextIndex);
+        ChannelFuture sliceWrite = writeNextSlice();
+        while (nextIndex < endIndex) {
+            var _ = sliceWrite.addListener(_ -> progressListener.run());
+            sliceWrite = writeNextSlice();
+        }
+        flushWindow(sliceWrite);
     }
 
-    private void writeNextWindow() {
-        int length = Math.min(WINDOW_BYTES, body.writerIndex() - nextIndex);
+    private ChannelFuture writeNextSlice() {
+        int length = Math.min(SLICE_BYTES, body.writerIndex() - nextIndex);
+        ChannelFuture lastWrite = channel.newSucceededFuture();
         // Netty copies a composite buffer that has a heap component or over 1,024 components, so each goes by itself.
         for (ByteBuffer component : body.nioBuffers(nextIndex, length)) {
-            writeBuffer(Unpooled.wrappedBuffer(component));
+            lastWrite = channel.write(Unpooled.wrappedBuffer(component));
         }
         nextIndex += length;
-        boolean isLastWindow = nextIndex == body.writerIndex();
-        var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(write -> {
+        return lastWrite;
+    }
+
+    private void flushWindow(ChannelFuture lastWrite) {
+        var _ = lastWrite.addListener(write -> {
             progressListener.run();
-            if (write.isSuccess() && !isLastWindow) {
+            if (write.isSuccess() && nextIndex < body.writerIndex()) {
                 channel.eventLoop().execute(this::writeNextWindow);
             } else {
                 complete = write.isSuccess();
                 body.release();
             }
         });
+        channel.flush();
     }
 }
