@@ -61,7 +61,7 @@ public final class HedgingObjectStore implements ObjectStore {
         }
         return scheduler.await(reads.sendRequest(
                 sizeBytes,
-                () -> scheduler.fork("read", () -> delegate.read(key, range)),
+                () -> delegate.readAsync(key, range, scheduler),
                 content -> content.ifPresent(ObjectContent::close),
                 () -> {}));
     }

@@ -42,6 +42,11 @@ public interface ObjectStore {
      */
     Optional<ObjectContent> read(String key, ByteRange range);
 
+    /** Like {@link #read}, but does not block. The result may complete on an I/O thread. */
+    default CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
+        return scheduler.fork("read", () -> read(key, range));
+    }
+
     /** Deletes up to {@link #MAX_DELETE_KEYS} keys. An absent key counts as deleted. */
     DeleteResult delete(List<String> keys);
 

@@ -50,6 +50,11 @@ public final class StripedObjectStore implements ObjectStore {
 
     /** Deletes from all buckets in parallel. A bucket that fails does so for its own keys only. */
     @Override
+    public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
+        return getBucket(key).readAsync(key, range, scheduler);
+    }
+
+    @Override
     public DeleteResult delete(List<String> keys) {
         List<CompletableFuture<DeleteResult>> requests = new ArrayList<>();
         keys.stream()

@@ -75,21 +75,23 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        S3Request request = newObjectRequest(HttpMethod.GET, key);
-        String rangeHeader = S3Protocol.formatRange(range);
-        if (rangeHeader != null) {
-            request.putHeader("range", rangeHeader);
+        return call("GET", key, newReadRequest(key, range), Unpooled.EMPTY_BUFFER, newReadDecoder(key, range));
+    }
+
+    @Override
+    public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
+        RequestHead head = signer.trySign(newReadRequest(key, range), getSigningTimeMillis());
+        if (head == null) {
+            return ObjectStore.super.readAsync(key, range, scheduler);
         }
-        return call("GET", key, request, Unpooled.EMPTY_BUFFER, response -> {
-            if (S3Responses.isNoSuchKey(response)) {
-                return Optional.empty();
-            }
-            return switch (response.status().code()) {
-                case 200, 206 -> Optional.of(S3Responses.decodeContent(response, range));
-                case 416 -> readPastEnd(key, range);
-                default -> throw ErrorResponseException.decode(response);
-            };
-        });
+        CompletableFuture<FullHttpResponse> response = send(head, Unpooled.EMPTY_BUFFER);
+        Supplier<Optional<ObjectContent>> decode =
+                () -> awaitResult("GET", key, () -> response, newReadDecoder(key, range));
+        // Decoding status 416 takes a second request, which blocks.
+        return response.handle(
+                        (received, _) -> received != null && received.status().code() == 416)
+                .thenCompose(blocks ->
+                        blocks ? scheduler.fork("read", decode) : CompletableFuture.completedFuture(decode.get()));
     }
 
     @Override
@@ -165,6 +167,19 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 S3Responses::decodeReplicationStatus);
     }
 
+    private ResponseDecoder<Optional<ObjectContent>> newReadDecoder(String key, ByteRange range) {
+        return response -> {
+            if (S3Responses.isNoSuchKey(response)) {
+                return Optional.empty();
+            }
+            return switch (response.status().code()) {
+                case 200, 206 -> Optional.of(S3Responses.decodeContent(response, range));
+                case 416 -> readPastEnd(key, range);
+                default -> throw ErrorResponseException.decode(response);
+            };
+        };
+    }
+
     /** Handles status 416, whose response need not state the object's size. */
     private Optional<ObjectContent> readPastEnd(String key, ByteRange range) {
         if (range instanceof ByteRange.Bounded bounded && bounded.offset() > 0) {
@@ -182,6 +197,12 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     private S3Request newObjectRequest(HttpMethod method, String key) {
         return new S3Request(method, bucketUrl.getRawPath() + "/" + S3Protocol.encodeKey(uri.prefix() + key));
+    }
+
+    private S3Request newReadRequest(String key, ByteRange range) {
+        S3Request request = newObjectRequest(HttpMethod.GET, key);
+        String rangeHeader = S3Protocol.formatRange(range);
+        return rangeHeader == null ? request : request.putHeader("range", rangeHeader);
     }
 
     private S3Request newCreateRequest(String key, ByteBuf content) {

@@ -186,9 +186,14 @@ abstract class ObjectStoreContract {
     }
 
     private void assertRange(ByteRange range, byte[] expectedBytes) {
-        try (ObjectContent content = store.read("key", range).orElseThrow()) {
-            assertThat(content.toByteArray()).as("%s", range).isEqualTo(expectedBytes);
-            assertThat(content.objectSize()).isEqualTo(100);
+        try (ObjectContent content = store.read("key", range).orElseThrow();
+                ObjectContent asyncContent = store.readAsync("key", range, environment.scheduler())
+                        .join()
+                        .orElseThrow()) {
+            assertThat(List.of(content, asyncContent)).allSatisfy(actual -> {
+                assertThat(actual.toByteArray()).as("%s", range).isEqualTo(expectedBytes);
+                assertThat(actual.objectSize()).isEqualTo(100);
+            });
         }
     }
 }
