@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.MemorySettings;
+import io.epochstore.core.segment.CommitPolicy;
 import io.epochstore.core.segment.CommitSettings;
 import io.netty.util.internal.PlatformDependent;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The thresholds of {@link ContainerConfig} that an operator may change. */
@@ -49,12 +51,15 @@ public final class ContainerOptions {
             description = "Heap for cached table blocks.")
     private long blockCacheBytes = MemorySettings.DEFAULT.blockCacheBytes();
 
+    // A fixed interval gives every container the same latency and request rate. It is off because the adaptive one
+    // has a lower 99th percentile for the same PUTs. Set it for another trade-off. See journal/commit-latency.md.
     @Option(
             names = "--commit-interval",
             paramLabel = "DURATION",
             converter = Quantities.DurationConverter.class,
-            description = "Minimum time between a container's log chunks. It trades latency for PUT requests.")
-    private Duration commitInterval = CommitSettings.DEFAULT.interval();
+            description =
+                    "A fixed period for a container's log chunks, which trades latency for PUT requests; by default, it adapts to the load and the store.")
+    private @Nullable Duration commitInterval;
 
     public ContainerConfig createConfig() {
         validateBudget("append-memory", appendBytes);
@@ -73,7 +78,8 @@ public final class ContainerOptions {
                         readBytes,
                         compactionBytes,
                         blockCacheBytes))
-                .withCommit(CommitSettings.DEFAULT.withInterval(commitInterval));
+                .withCommit(CommitSettings.DEFAULT.withPolicy(
+                        commitInterval == null ? CommitPolicy.ADAPTIVE : CommitPolicy.ofFixedInterval(commitInterval)));
     }
 
     private static void validateBudget(String key, long sizeBytes) {

@@ -10,6 +10,7 @@ import io.epochstore.core.api.MemoryPool.Priority;
 import io.epochstore.core.gc.DeletionPacer;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.segment.CommitActivity;
 import io.epochstore.core.table.BlockCache;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
@@ -55,7 +56,8 @@ public final class ContainerRuntime implements ContainerFactory {
                 memoryPool.createBudget(memory.readBytes(), Priority.NORMAL),
                 memoryPool.createBudget(memory.compactionBytes(), Priority.LOW),
                 new BlockCache(memory.blockCacheBytes()),
-                new DeletionPacer(environment.clock()));
+                new DeletionPacer(environment.clock()),
+                new CommitActivity(environment.clock()));
     }
 
     @Override

@@ -65,7 +65,8 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 context.store().objects(),
                 context.environment().clock(),
                 config.gc().maxClockSkew());
-        commands = new CommandProcessor(context, config.commit(), commitClock, state, account, confirmer, this);
+        commands = new CommandProcessor(
+                context, config.commit(), node.commitActivity(), commitClock, state, account, confirmer, this);
         queries = new SegmentQueries(context, state, confirmer, source);
         tails = new TailRegistry(context, state, confirmer, source);
         versions = new VersionSet(context, scope.getTableStore(), state, recovered.journal(), this::onNewVersion);

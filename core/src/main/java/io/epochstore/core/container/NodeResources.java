@@ -2,6 +2,7 @@ package io.epochstore.core.container;
 
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.gc.DeletionPacer;
+import io.epochstore.core.segment.CommitActivity;
 import io.epochstore.core.table.BlockCache;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
@@ -25,4 +26,5 @@ record NodeResources(
         MemoryBudget readBudget,
         MemoryBudget compactionBudget,
         BlockCache blockCache,
-        DeletionPacer deletionPacer) {}
+        DeletionPacer deletionPacer,
+        CommitActivity commitActivity) {}

@@ -38,6 +38,7 @@ public final class CommandProcessor {
     public CommandProcessor(
             EpochContext context,
             CommitSettings settings,
+            CommitActivity activity,
             CommitClock commitClock,
             CommittedState state,
             MemoryAccount account,
@@ -45,7 +46,9 @@ public final class CommandProcessor {
             CommitListener listener) {
         this.context = context;
         this.state = state;
-        this.log = new GroupCommit(context, settings, commitClock, state, account, confirmer, listener);
+        var pacer = new CommitPacer(
+                settings.policy(), activity, context.environment().clock());
+        this.log = new GroupCommit(context, settings, pacer, commitClock, state, account, confirmer, listener);
         this.machine = new StateMachine(log, context.store().containerId(), context.epoch(), settings.cachedRowCount());
     }
 

@@ -3,12 +3,11 @@ package io.epochstore.core.segment;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.layout.Format;
-import java.time.Duration;
 
 /**
  * The thresholds of the mutation path.
  *
- * @param interval the period of log chunks below {@code targetChunkBytes}; it trades latency for PUTs
+ * @param policy when log chunks below {@code targetChunkBytes} are written
  * @param targetChunkBytes the size at which a log chunk is written without waiting for the interval
  * @param maxChunkBytes the size at which a log chunk that waits for a slot stops accepting requests
  * @param maxLiveLogChunks the number of log chunks at which writes wait for a checkpoint
@@ -16,7 +15,7 @@ import java.time.Duration;
  * @param cachedRowCount how many segments, names and writers (each) stay in memory when no request uses them
  */
 public record CommitSettings(
-        Duration interval,
+        CommitPolicy policy,
         int targetChunkBytes,
         int maxChunkBytes,
         int maxLiveLogChunks,
@@ -25,10 +24,10 @@ public record CommitSettings(
     private static final int CHUNK_BYTES_LIMIT = 32 << 20;
 
     public static final CommitSettings DEFAULT = new CommitSettings(
-            Duration.ofMillis(100), 6 << 20, 24 << 20, Format.MAX_LIVE_LOG_CHUNKS, Format.MAX_LIVE_LOG_BYTES, 16_384);
+            CommitPolicy.ADAPTIVE, 6 << 20, 24 << 20, Format.MAX_LIVE_LOG_CHUNKS, Format.MAX_LIVE_LOG_BYTES, 16_384);
 
     public CommitSettings {
-        checkArgument(!interval.isNegative(), "interval %s is negative", interval);
+
         checkArgument(
                 0 < targetChunkBytes && targetChunkBytes <= maxChunkBytes && maxChunkBytes <= CHUNK_BYTES_LIMIT,
                 "expected 0 < targetChunkBytes %s <= maxChunkBytes %s <= %s",
@@ -48,8 +47,8 @@ public record CommitSettings(
         checkArgument(cachedRowCount >= 0, "cachedRowCount %s is negative", cachedRowCount);
     }
 
-    public CommitSettings withInterval(Duration newInterval) {
+    public CommitSettings withPolicy(CommitPolicy newPolicy) {
         return new CommitSettings(
-                newInterval, targetChunkBytes, maxChunkBytes, maxLiveLogChunks, maxLiveLogBytes, cachedRowCount);
+                newPolicy, targetChunkBytes, maxChunkBytes, maxLiveLogChunks, maxLiveLogBytes, cachedRowCount);
     }
 }

@@ -6,9 +6,7 @@ import io.epochstore.core.log.LogBatch;
 import io.epochstore.core.log.LogChunk;
 import io.epochstore.core.log.LogOperation;
 import io.epochstore.core.log.LogWriter;
-import io.epochstore.runtime.Clock;
 import io.netty.buffer.ByteBuf;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -28,12 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class GroupCommit implements LogWriter.Listener {
     /** Bounds the part of a log chunk that is not charged to its operations. */
     private static final int CHUNK_OVERHEAD_BYTES = 256;
-    /** With the default settings, containers above about 13 MB/s write twice an interval. */
-    private static final int MID_INTERVAL_SIZE_DIVISOR = 8;
 
     private final EpochContext context;
     private final CommitClock commitClock;
     private final CommitSettings settings;
+    private final CommitPacer pacer;
     private final CommittedState state;
     private final MemoryAccount account;
     private final OwnershipConfirmer confirmer;
@@ -45,8 +42,6 @@ final class GroupCommit implements LogWriter.Listener {
     private LogBatch openBatch = new LogBatch();
     private Group open = new Group();
 
-    private long nextWriteNanos;
-    private boolean intervalSplit;
     private long commitTimeMillis;
     private long appliedSerial;
 
@@ -58,11 +53,14 @@ final class GroupCommit implements LogWriter.Listener {
         final List<Command<?>> commands = new ArrayList<>();
         long firstSerial;
         long chargedBytes;
+        long payloadBytes;
+        long writeNanos;
     }
 
     GroupCommit(
             EpochContext context,
             CommitSettings settings,
+            CommitPacer pacer,
             CommitClock commitClock,
             CommittedState state,
             MemoryAccount account,
@@ -76,7 +74,7 @@ final class GroupCommit implements LogWriter.Listener {
         this.confirmer = confirmer;
         this.listener = listener;
         this.timer = new OneShotTimer(context.executor(), this::writeIfDue);
-        this.nextWriteNanos = context.environment().clock().nanoTime();
+        this.pacer = pacer;
         this.writer = new LogWriter(
                 context.store(),
                 context.epoch(),
@@ -114,6 +112,7 @@ final class GroupCommit implements LogWriter.Listener {
 
     void addAppend(LogOperation.AppendData append, ByteBuf payload) {
         openBatch.addAppend(append, payload);
+        open.payloadBytes += append.length();
         chargeOperation(append.length() + MemoryAccount.OPERATION_BYTES);
     }
 
@@ -156,29 +155,23 @@ final class GroupCommit implements LogWriter.Listener {
 
     /** Writes the open chunk if it is due and a slot is available. The first chunk after an idle interval is due at once. */
     void writeIfDue() {
+        long delayNanos = pacer.getDelayNanos(open.payloadBytes);
+        if (delayNanos <= 0 || open.chargedBytes >= settings.targetChunkBytes()) {
+            writeIfSlotAvailable();
+        } else if (!openBatch.isEmpty()) {
+            timer.startIfIdle(pacer.getGracePeriod().plusNanos(delayNanos));
+        }
+    }
+
+    private void writeIfSlotAvailable() {
         if (openBatch.isEmpty() || !writer.hasCapacity()) {
             return;
         }
-        long delayNanos = nextWriteNanos - context.environment().clock().nanoTime();
-        if (delayNanos > 0 && open.chargedBytes < getDueBytes(delayNanos)) {
-            timer.startIfIdle(Duration.ofNanos(delayNanos));
-        } else if (isLiveLogFull()) {
+        if (isLiveLogFull()) {
             listener.onLiveLogFull();
         } else {
             writeOpenChunk();
         }
-    }
-
-    /**
-     * Returns the size at which the open chunk is written {@code delayNanos} before its deadline. A busy container also
-     * writes once in the middle fifth of an interval, where one more PUT shortens the wait of the most bytes.
-     */
-    private int getDueBytes(long delayNanos) {
-        long intervalNanos = settings.interval().toNanos();
-        boolean isMidInterval = Math.abs(delayNanos - intervalNanos / 2) <= intervalNanos / 10;
-        return isMidInterval && !intervalSplit
-                ? settings.targetChunkBytes() / MID_INTERVAL_SIZE_DIVISOR
-                : settings.targetChunkBytes();
     }
 
     private boolean isLiveLogFull() {
@@ -192,11 +185,8 @@ final class GroupCommit implements LogWriter.Listener {
 
     private void writeOpenChunk() {
         timer.cancel();
-        Clock clock = context.environment().clock();
-        // Deadlines are multiples of the interval, so that all containers of a thread write in one wake-up.
-        long intervalNanos = Math.max(1, settings.interval().toNanos());
-        intervalSplit = clock.nanoTime() - nextWriteNanos < 0;
-        nextWriteNanos = (Math.floorDiv(clock.nanoTime(), intervalNanos) + 1) * intervalNanos;
+        pacer.recordWrite(open.payloadBytes);
+        open.writeNanos = context.environment().clock().nanoTime();
         commitTimeMillis = Math.max(commitTimeMillis, commitClock.readTimeMillis());
         writer.write(openBatch, commitTimeMillis);
         inFlight.addLast(takeOpenGroup());
@@ -213,6 +203,7 @@ final class GroupCommit implements LogWriter.Listener {
     @Override
     public void onCommitted(LogChunk content) {
         Group group = inFlight.removeFirst();
+        pacer.recordLatency(context.environment().clock().nanoTime() - group.writeNanos);
         long requestBytes = (long) content.header().getAppendCount()
                 * (MemoryAccount.OPERATION_BYTES - MemoryAccount.COMMITTED_APPEND_BYTES);
         var chunk = new LiveChunk(content, group.chargedBytes - requestBytes);
@@ -236,8 +227,7 @@ final class GroupCommit implements LogWriter.Listener {
      * that completes when all written chunks have committed. No command may be applied afterwards.
      */
     CompletableFuture<Void> drain(ContainerException refusal) {
-        nextWriteNanos = context.environment().clock().nanoTime();
-        writeIfDue();
+        writeIfSlotAvailable();
         failGroup(takeOpenGroup(), refusal);
         drained = inFlight.isEmpty() ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
         return drained;

@@ -11,6 +11,7 @@ import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.segment.CommitPolicy;
 import io.epochstore.core.segment.CommitSettings;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -181,7 +182,7 @@ class AppendTest {
 
     @Test
     void pipelinedWritersKeepTheirOrderWithoutRowCache() {
-        var commit = new CommitSettings(Duration.ofMillis(20), 1000, 2000, 8, 1 << 20, 0);
+        var commit = new CommitSettings(CommitPolicy.ofFixedInterval(Duration.ofMillis(20)), 1000, 2000, 8, 1 << 20, 0);
         runScenario(ContainerConfig.DEFAULT.withCommit(commit), cluster -> {
             Container container = cluster.openContainer("a");
             List<Writer> writers = IntStream.range(0, 5)
@@ -224,7 +225,8 @@ class AppendTest {
 
     @Test
     void groupCommitWritesOneLogChunkPerIntervalAndNoneWhenIdle() {
-        runScenario(cluster -> {
+        CommitSettings commit = CommitSettings.DEFAULT.withPolicy(CommitPolicy.ofFixedInterval(Duration.ofMillis(100)));
+        runScenario(ContainerConfig.DEFAULT.withCommit(commit), cluster -> {
             Container container = cluster.openContainer("a");
             Writer writer = cluster.createSegment(container, "truck");
             long firstSlot = container.getStatus().hint().logOffset();

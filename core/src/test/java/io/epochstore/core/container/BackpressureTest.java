@@ -8,6 +8,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.checkpoint.CheckpointSettings;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.segment.CommitPolicy;
 import io.epochstore.core.segment.CommitSettings;
 import java.time.Duration;
 import java.util.List;
@@ -23,8 +24,8 @@ class BackpressureTest {
     @Test
     void liveLogStaysWithinItsBoundsWhileCheckpointsStall() {
         for (var commit : List.of(
-                new CommitSettings(Duration.ZERO, 1, 1, 4, 1 << 20, 100),
-                new CommitSettings(Duration.ZERO, 1, 1, 512, 45_000, 100))) {
+                new CommitSettings(CommitPolicy.ofFixedInterval(Duration.ZERO), 1, 1, 4, 1 << 20, 100),
+                new CommitSettings(CommitPolicy.ofFixedInterval(Duration.ZERO), 1, 1, 512, 45_000, 100))) {
             runScenario(ContainerConfig.DEFAULT.withCommit(commit), cluster -> {
                 Container container = cluster.openContainer("a");
                 Writer writer = cluster.createSegment(container, "truck");
@@ -45,7 +46,7 @@ class BackpressureTest {
     @Test
     void successorCheckpointsFullInheritedLogInBoundedPrefixes() {
         ContainerConfig config = ContainerConfig.DEFAULT
-                .withCommit(new CommitSettings(Duration.ZERO, 1, 1, 12, 1 << 20, 100))
+                .withCommit(new CommitSettings(CommitPolicy.ofFixedInterval(Duration.ZERO), 1, 1, 12, 1 << 20, 100))
                 .withCheckpoint(new CheckpointSettings(25_000, 128, Duration.ofSeconds(15), 1 << 20, 4))
                 .withMemory(new MemorySettings(1 << 30, 1 << 20, 25_000, 1 << 20, 1 << 20, 1 << 20));
         runScenario(config, cluster -> {

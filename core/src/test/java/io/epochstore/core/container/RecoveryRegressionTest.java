@@ -11,6 +11,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.checkpoint.CheckpointSettings;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.segment.CommitPolicy;
 import io.epochstore.core.segment.CommitSettings;
 import io.epochstore.core.table.TableFixture;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -36,7 +37,8 @@ class RecoveryRegressionTest {
     private static final ContainerConfig WITHOUT_CACHES = ContainerConfig.DEFAULT
             .withTable(TableFixture.SMALL_SETTINGS)
             .withMemory(new MemorySettings(1 << 30, 1 << 24, 1 << 24, 1 << 24, 1 << 24, 0))
-            .withCommit(new CommitSettings(Duration.ofMillis(10), 1 << 20, 1 << 20, 512, 1 << 24, 0));
+            .withCommit(new CommitSettings(
+                    CommitPolicy.ofFixedInterval(Duration.ofMillis(10)), 1 << 20, 1 << 20, 512, 1 << 24, 0));
 
     private record CrashImage(String lastRequest, Map<String, byte[]> objects, Writer writer, int acknowledgedCount) {}
 

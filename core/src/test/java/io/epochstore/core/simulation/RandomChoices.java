@@ -6,6 +6,7 @@ import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.MemorySettings;
 import io.epochstore.core.gc.GcSettings;
 import io.epochstore.core.read.ReadSettings;
+import io.epochstore.core.segment.CommitPolicy;
 import io.epochstore.core.segment.CommitSettings;
 import io.epochstore.core.table.TableSettings;
 import java.time.Duration;
@@ -43,7 +44,8 @@ record RandomChoices(RandomGenerator random) {
                         drawMagnitude(1000, 500_000),
                         drawMagnitude(10_000, 4_000_000)),
                 new CommitSettings(
-                        drawDuration(1, 200),
+                        new CommitPolicy(
+                                Duration.ofMillis(1), drawDuration(1, 200), Duration.ofMillis(200), 10_000, 50),
                         drawMagnitude(100, 4000),
                         drawMagnitude(4000, 20_000),
                         drawMagnitude(4, 64),
