@@ -1,11 +1,16 @@
 package io.epochstore.core.layout;
 
 import com.google.errorprone.annotations.FormatMethod;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 
@@ -16,8 +21,13 @@ import java.util.function.Function;
  * allocation beyond the input's own size.
  */
 public final class BinaryReader {
+    static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     private final String key;
-    private final ByteBuffer buffer;
+    private final byte[] array;
+    private final int endIndex;
+    private int position;
 
     /** Reads {@code bytes}, which come from the object {@code key}, without copying them. */
     public BinaryReader(String key, byte[] bytes) {
@@ -26,7 +36,9 @@ public final class BinaryReader {
 
     public BinaryReader(String key, byte[] bytes, int offset, int length) {
         this.key = key;
-        this.buffer = ByteBuffer.wrap(bytes, offset, length);
+        this.array = bytes;
+        this.position = Objects.checkFromIndexSize(offset, length, bytes.length);
+        this.endIndex = offset + length;
     }
 
     /** Verifies a range that ends with {@link BinaryWriter#writeChecksum}, and returns a reader of the bytes before the checksum. */
@@ -38,7 +50,7 @@ public final class BinaryReader {
                             .formatted(length, offset, bytes.length));
         }
         int contentLength = length - Integer.BYTES;
-        int stored = ByteBuffer.wrap(bytes).getInt(offset + contentLength);
+        int stored = (int) INT_VIEW.get(bytes, offset + contentLength);
         int computed = Checksums.computeCrc32c(bytes, offset, contentLength);
         if (stored != computed) {
             throw new CorruptObjectException(key, "stored CRC32C is %08x, computed %08x".formatted(stored, computed));
@@ -48,7 +60,7 @@ public final class BinaryReader {
 
     /** Reads an unsigned byte. */
     public int readByte() {
-        return Byte.toUnsignedInt(requireRemaining(1).get());
+        return Byte.toUnsignedInt(array[consumeBytes(1)]);
     }
 
     public boolean readBoolean() {
@@ -58,11 +70,11 @@ public final class BinaryReader {
     }
 
     public int readInt() {
-        return requireRemaining(Integer.BYTES).getInt();
+        return (int) INT_VIEW.get(array, consumeBytes(Integer.BYTES));
     }
 
     public long readLong() {
-        return requireRemaining(Long.BYTES).getLong();
+        return (long) LONG_VIEW.get(array, consumeBytes(Long.BYTES));
     }
 
     /** Reads a varint; the result is never negative. */
@@ -77,14 +89,16 @@ public final class BinaryReader {
     /** Reads a varint; the result is never negative. */
     public long readVarLong() {
         long value = 0;
-        for (int shift = 0; shift < Long.SIZE - 1; shift += 7) {
-            int group = readByte();
+        int index = position;
+        for (int shift = 0; shift < Long.SIZE - 1 && index < endIndex; shift += 7) {
+            byte group = array[index++];
             value |= (long) (group & 0x7f) << shift;
-            if (group < 0x80) {
+            if (group >= 0) {
+                position = index;
                 return value;
             }
         }
-        throw newCorruption("varint exceeds 63 bits");
+        throw newCorruption("varint at index " + position + " is truncated or exceeds 63 bits");
     }
 
     public UUID readUuid() {
@@ -92,10 +106,8 @@ public final class BinaryReader {
     }
 
     public byte[] readRawBytes(int length) {
-        requireRemaining(length);
-        byte[] bytes = new byte[length];
-        buffer.get(bytes);
-        return bytes;
+        int startIndex = consumeBytes(length);
+        return Arrays.copyOfRange(array, startIndex, position);
     }
 
     public byte[] readBytes() {
@@ -125,20 +137,20 @@ public final class BinaryReader {
     }
 
     public void skipBytes(int length) {
-        requireRemaining(length).position(buffer.position() + length);
+        consumeBytes(length);
     }
 
     /** Returns the array index of the next byte. */
     public int getPosition() {
-        return buffer.position();
+        return position;
     }
 
     public int getRemaining() {
-        return buffer.remaining();
+        return endIndex - position;
     }
 
     public boolean hasRemaining() {
-        return buffer.hasRemaining();
+        return position < endIndex;
     }
 
     /** Throws unless all input has been read. */
@@ -159,11 +171,20 @@ public final class BinaryReader {
         return new CorruptObjectException(key, detail);
     }
 
-    private ByteBuffer requireRemaining(int length) {
-        if (length < 0 || length > buffer.remaining()) {
-            throw newCorruption(
-                    "expected %d bytes at index %d, found %d".formatted(length, getPosition(), getRemaining()));
+    /** Advances by {@code length} bytes, and returns the index of the first. */
+    private int consumeBytes(int length) {
+        requireRemaining(length);
+        position += length;
+        return position - length;
+    }
+
+    private void requireRemaining(int length) {
+        if (length < 0 || length > endIndex - position) {
+            throw newTruncation(length);
         }
-        return buffer;
+    }
+
+    private CorruptObjectException newTruncation(int length) {
+        return newCorruption("expected %d bytes at index %d, found %d".formatted(length, position, getRemaining()));
     }
 }

@@ -2,7 +2,6 @@ package io.epochstore.core.layout;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
@@ -10,23 +9,24 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 
 /** Encodes values for {@link BinaryReader} into a growing array. Fixed-width integers are big-endian. Not thread-safe. */
-@SuppressWarnings("ByteBufferBackingArray") // The buffer always comes from allocate, so its array offset is 0.
 public final class BinaryWriter {
     private static final int MAX_VARINT_BYTES = 9;
 
-    private ByteBuffer buffer;
+    private byte[] array;
+    private int size;
 
     public BinaryWriter() {
         this(64);
     }
 
     public BinaryWriter(int initialCapacityBytes) {
-        buffer = ByteBuffer.allocate(initialCapacityBytes);
+        array = new byte[initialCapacityBytes];
     }
 
     /** Writes the low 8 bits of {@code value}. */
     public BinaryWriter writeByte(int value) {
-        ensureRemaining(1).put((byte) value);
+        ensureRemaining(1);
+        array[size++] = (byte) value;
         return this;
     }
 
@@ -35,12 +35,16 @@ public final class BinaryWriter {
     }
 
     public BinaryWriter writeInt(int value) {
-        ensureRemaining(Integer.BYTES).putInt(value);
+        ensureRemaining(Integer.BYTES);
+        BinaryReader.INT_VIEW.set(array, size, value);
+        size += Integer.BYTES;
         return this;
     }
 
     public BinaryWriter writeLong(long value) {
-        ensureRemaining(Long.BYTES).putLong(value);
+        ensureRemaining(Long.BYTES);
+        BinaryReader.LONG_VIEW.set(array, size, value);
+        size += Long.BYTES;
         return this;
     }
 
@@ -53,12 +57,14 @@ public final class BinaryWriter {
     public BinaryWriter writeVarLong(long value) {
         checkArgument(value >= 0, "varint value %s is negative", value);
         ensureRemaining(MAX_VARINT_BYTES);
+        int index = size;
         long remainingBits = value;
         while (remainingBits >= 0x80) {
-            buffer.put((byte) (remainingBits | 0x80));
+            array[index++] = (byte) (remainingBits | 0x80);
             remainingBits >>>= 7;
         }
-        buffer.put((byte) remainingBits);
+        array[index] = (byte) remainingBits;
+        size = index + 1;
         return this;
     }
 
@@ -73,7 +79,9 @@ public final class BinaryWriter {
 
     /** Writes part of {@code bytes} without a length. */
     public BinaryWriter writeRawBytes(byte[] bytes, int offset, int length) {
-        ensureRemaining(length).put(bytes, offset, length);
+        ensureRemaining(length);
+        System.arraycopy(bytes, offset, array, size, length);
+        size += length;
         return this;
     }
 
@@ -96,22 +104,24 @@ public final class BinaryWriter {
 
     /** Writes the CRC32C of all bytes written so far. */
     public BinaryWriter writeChecksum() {
-        return writeInt(Checksums.computeCrc32c(buffer.array(), 0, getSize()));
+        return writeInt(Checksums.computeCrc32c(array, 0, size));
     }
 
     public int getSize() {
-        return buffer.position();
+        return size;
     }
 
     public byte[] toByteArray() {
-        return Arrays.copyOf(buffer.array(), getSize());
+        return Arrays.copyOf(array, size);
     }
 
-    private ByteBuffer ensureRemaining(int length) {
-        if (buffer.remaining() < length) {
-            int capacity = Math.max(Math.addExact(getSize(), length), 2 * buffer.capacity());
-            buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+    private void ensureRemaining(int length) {
+        if (array.length - size < length) {
+            growArray(length);
         }
-        return buffer;
+    }
+
+    private void growArray(int length) {
+        array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), 2 * array.length));
     }
 }
