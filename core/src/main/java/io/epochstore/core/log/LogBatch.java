@@ -2,7 +2,7 @@ package io.epochstore.core.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Lists;
+import io.epochstore.core.layout.BinaryWriter;
 import io.epochstore.core.layout.Envelope;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.log.LogOperation.AppendData;
@@ -10,63 +10,89 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 
-/** Collects the operations of one group commit. Not thread-safe. The caller bounds its size. */
+/**
+ * Collects the operations of one group commit. Not thread-safe. The caller bounds its size.
+ *
+ * <p>An operation is encoded when it is added, while it is still in the processor's cache.
+ */
 public final class LogBatch {
-    private record Entry(long segmentId, LogOperation operation, ByteBuf payload) implements Comparable<Entry> {
-        @Override
-        public int compareTo(Entry other) {
-            return Long.compare(segmentId, other.segmentId);
-        }
-    }
+    /** An operation, as its ranges of {@code encodedOperations} and of {@code payloads}. */
+    private record Entry(
+            long segmentId,
+            int encodedIndex,
+            int encodedLength,
+            ByteBuf payloads,
+            int payloadIndex,
+            int payloadLength) {}
 
     private final List<Entry> entries = new ArrayList<>();
+    private final BinaryWriter encodedOperations = new BinaryWriter();
 
     /** Adds an operation that has no payload. */
     public void add(LogOperation operation) {
         checkArgument(!(operation instanceof AppendData), "%s needs a payload", operation);
-        entries.add(new Entry(operation.segmentId(), operation, Unpooled.EMPTY_BUFFER));
+        addEntry(operation, Unpooled.EMPTY_BUFFER, 0, 0);
     }
 
     /**
      * Adds an append, which must start where the segment's previous append in this batch ends.
      *
-     * @param payload borrowed until {@link LogWriter#write} returns; the caller has verified its checksum
+     * @param payloads borrowed until {@link LogWriter#write} returns
+     * @param payloadIndex the index in {@code payloads} of the append's bytes, whose checksum the caller has verified
      */
-    public void addAppend(AppendData append, ByteBuf payload) {
-        checkArgument(
-                append.length() == payload.readableBytes(),
-                "append length %s differs from payload length %s",
-                append.length(),
-                payload.readableBytes());
-        entries.add(new Entry(append.segmentId(), append, payload));
+    public void addAppend(AppendData append, ByteBuf payloads, int payloadIndex) {
+        addEntry(append, payloads, payloadIndex, append.length());
+    }
+
+    private void addEntry(LogOperation operation, ByteBuf payloads, int payloadIndex, int payloadLength) {
+        int encodedIndex = encodedOperations.getSize();
+        LogCodec.writeOperation(operation, encodedOperations);
+        int encodedLength = encodedOperations.getSize() - encodedIndex;
+        entries.add(
+                new Entry(operation.segmentId(), encodedIndex, encodedLength, payloads, payloadIndex, payloadLength));
     }
 
     public boolean isEmpty() {
         return entries.isEmpty();
     }
 
-    /** Copies the header and the payloads into one new buffer.  */
+    /** Copies the header and the payloads into one new buffer. */
     LogChunk assembleChunk(
             UUID clusterId, LogKey key, long committedOffset, long commitTimeMillis, ByteBufAllocator allocator) {
-        // The sort is stable, so each segment's operations stay in commit order.
-        Collections.sort(entries);
+        long[] segmentIds = new long[entries.size()];
+        for (int index = 0; index < segmentIds.length; index++) {
+            segmentIds[index] = entries.get(index).segmentId;
+        }
+        var groups = new SegmentGroups(segmentIds);
         byte[] body = LogCodec.encodeBody(
-                committedOffset, commitTimeMillis, new ArrayList<>(Lists.transform(entries, Entry::operation)));
+                committedOffset, commitTimeMillis, groups, encodedOperations.getSize(), this::copyOperation);
         byte[] envelope = Envelope.encode(clusterId, key, body);
         var header = new LogHeader(key, body, envelope.length);
         ByteBuf bytes = allocator.buffer(header.sizeBytes(), header.sizeBytes());
         try {
-            bytes.writeBytes(envelope);
-            for (Entry entry : entries) {
-                bytes.writeBytes(entry.payload, entry.payload.readerIndex(), entry.payload.readableBytes());
-            }
+            copyPayloads(groups, header, bytes.writeBytes(envelope).writerIndex(header.sizeBytes()));
             return new LogChunk(header, bytes.retain());
         } finally {
             bytes.release();
+        }
+    }
+
+    private void copyOperation(BinaryWriter body, int operationIndex) {
+        Entry entry = entries.get(operationIndex);
+        encodedOperations.copyRange(entry.encodedIndex, entry.encodedLength, body);
+    }
+
+    /** Copies in commit order, in which the processor can prefetch the sources. */
+    private void copyPayloads(SegmentGroups groups, LogHeader header, ByteBuf chunk) {
+        int[] nextPositions = header.copyPayloadPositions();
+        for (int index = 0; index < entries.size(); index++) {
+            Entry entry = entries.get(index);
+            int groupIndex = groups.getGroupIndex(index);
+            chunk.setBytes(nextPositions[groupIndex], entry.payloads, entry.payloadIndex, entry.payloadLength);
+            nextPositions[groupIndex] += entry.payloadLength;
         }
     }
 }

@@ -13,9 +13,8 @@ import io.epochstore.core.log.LogOperation.OpenWriter;
 import io.epochstore.core.log.LogOperation.SealSegment;
 import io.epochstore.core.log.LogOperation.SetRetention;
 import io.epochstore.core.log.LogOperation.TruncateSegment;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.UUID;
+import java.util.function.ObjIntConsumer;
 
 /** The stored format of log headers, specified in {@code docs/formats/log.md}. A group is one segment's operations. */
 final class LogCodec {
@@ -27,27 +26,33 @@ final class LogCodec {
     private static final int DELETE_SEGMENT = 6;
     private static final int SET_RETENTION = 7;
 
-    private static final int TYPICAL_OPERATION_BYTES = 48;
+    /** An upper bound on the fields that precede the groups, or the operations of one group. */
+    private static final int MAX_PREFIX_BYTES = 22;
 
     private LogCodec() {}
 
-    /** Returns the body of the envelope. {@code operations} are sorted by segment id. */
-    static byte[] encodeBody(long committedOffset, long commitTimeMillis, List<LogOperation> operations) {
-        List<List<LogOperation>> groups = new ArrayList<>();
-        int startIndex = 0;
-        for (int index = 1; index <= operations.size(); index++) {
-            if (index == operations.size()
-                    || operations.get(index).segmentId()
-                            != operations.get(startIndex).segmentId()) {
-                groups.add(operations.subList(startIndex, index));
-                startIndex = index;
+    /**
+     * Returns the body of the envelope.
+     *
+     * @param operationBytes the total size of the encoded operations
+     * @param copyOperation writes the result of {@link #writeOperation} for the operation with the given index
+     */
+    static byte[] encodeBody(
+            long committedOffset,
+            long commitTimeMillis,
+            SegmentGroups groups,
+            int operationBytes,
+            ObjIntConsumer<BinaryWriter> copyOperation) {
+        var body = new BinaryWriter(operationBytes + (groups.getGroupCount() + 1) * MAX_PREFIX_BYTES);
+        body.writeVarLong(committedOffset).writeLong(commitTimeMillis).writeVarInt(groups.getGroupCount());
+        for (int groupIndex = 0; groupIndex < groups.getGroupCount(); groupIndex++) {
+            int operationCount = groups.getOperationCount(groupIndex);
+            body.writeVarLong(groups.getSegmentId(groupIndex)).writeVarInt(operationCount);
+            for (int index = 0; index < operationCount; index++) {
+                copyOperation.accept(body, groups.getOperationIndex(groupIndex, index));
             }
         }
-        return new BinaryWriter((operations.size() + 1) * TYPICAL_OPERATION_BYTES)
-                .writeVarLong(committedOffset)
-                .writeLong(commitTimeMillis)
-                .writeList(groups, LogCodec::writeGroup)
-                .toByteArray();
+        return body.toByteArray();
     }
 
     /** Decodes a slot from {@code bytes}, which must include its whole envelope. */
@@ -65,11 +70,7 @@ final class LogCodec {
         }
     }
 
-    private static void writeGroup(List<LogOperation> group, BinaryWriter writer) {
-        writer.writeVarLong(group.getFirst().segmentId()).writeList(group, LogCodec::writeOperation);
-    }
-
-    private static void writeOperation(LogOperation operation, BinaryWriter writer) {
+    static void writeOperation(LogOperation operation, BinaryWriter writer) {
         switch (operation) {
             case AppendData append ->
                 writer.writeByte(APPEND_DATA)

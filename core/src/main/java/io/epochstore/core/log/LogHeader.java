@@ -168,6 +168,11 @@ public final class LogHeader {
                 payloadPositions[index + 1] - payloadPositions[index]);
     }
 
+    /** Returns the position in the chunk of each segment's payloads. */
+    int[] copyPayloadPositions() {
+        return payloadPositions.clone();
+    }
+
     List<LogOperation> sliceControlOperations(int index) {
         return controlOperations.isEmpty()
                 ? controlOperations

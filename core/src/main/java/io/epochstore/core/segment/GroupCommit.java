@@ -111,7 +111,7 @@ final class GroupCommit implements LogWriter.Listener {
     }
 
     void addAppend(LogOperation.AppendData append, ByteBuf payload) {
-        openBatch.addAppend(append, payload);
+        openBatch.addAppend(append, payload, payload.readerIndex());
         open.payloadBytes += append.length();
         chargeOperation(append.length() + MemoryAccount.OPERATION_BYTES);
     }

@@ -212,7 +212,7 @@ record SampleObjects(long base) {
         var batch = new LogBatch();
         for (LogOperation operation : getOperations()) {
             if (operation instanceof LogOperation.AppendData append) {
-                batch.addAppend(append, Unpooled.copiedBuffer(PAYLOAD, UTF_8));
+                batch.addAppend(append, Unpooled.copiedBuffer(PAYLOAD, UTF_8), 0);
             } else {
                 batch.add(operation);
             }

@@ -147,7 +147,8 @@ final class SampleStore {
                         300,
                         EXTENT_BYTES,
                         Checksums.computeCrc32c(payload, 0, EXTENT_BYTES)),
-                Unpooled.wrappedBuffer(payload));
+                Unpooled.wrappedBuffer(payload),
+                0);
         executor.execute(() -> log.write(batch, 0));
         scheduler.await(committed).close();
     }

@@ -149,7 +149,8 @@ class LogFormatTest {
                         offset,
                         payload.length,
                         Checksums.computeCrc32c(payload, 0, payload.length)),
-                Unpooled.wrappedBuffer(payload));
+                Unpooled.wrappedBuffer(payload),
+                0);
     }
 
     private static byte[] encodeBatch(LogBatch batch) {
