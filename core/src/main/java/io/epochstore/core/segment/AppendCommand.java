@@ -6,12 +6,14 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.layout.Checksums;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A batch of appends, each with its own outcome. */
@@ -35,12 +37,13 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
         Rejections.checkAtMost("batch item count", appends.size(), Limits.MAX_BATCH_ITEMS);
         long payloadBytes = 0;
         long validPayloadBytes = 0;
+        var checksums = new PayloadChecksums();
         for (int index = 0; index < appends.size(); index++) {
             Append append = appends.get(index);
-            payloadBytes += append.payload().readableBytes();
+            payloadBytes += append.payloadLength();
             try {
-                validateAppend(append);
-                validPayloadBytes += append.payload().readableBytes();
+                validateAppend(append, checksums);
+                validPayloadBytes += append.payloadLength();
             } catch (ContainerException rejection) {
                 invalidByIndex.put(index, toFailure(rejection));
             }
@@ -49,9 +52,8 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
         return payloadBytes + (long) Math.max(1, appends.size()) * MemoryAccount.OPERATION_BYTES;
     }
 
-    private static void validateAppend(Append append) {
-        ByteBuf payload = append.payload();
-        int length = payload.readableBytes();
+    private static void validateAppend(Append append, PayloadChecksums checksums) {
+        int length = append.payloadLength();
         Rejections.checkAtLeast("payload size", length, 1);
         Rejections.checkAtLeast("sequence", append.sequence(), 1);
         Rejections.checkAtLeast("acknowledgedSequence", append.acknowledgedSequence(), 0);
@@ -61,7 +63,7 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
                     ErrorCode.APPEND_TOO_LARGE,
                     "payload has " + length + " bytes; the limit is " + Limits.MAX_APPEND_BYTES);
         }
-        int crc32c = Checksums.computeCrc32c(payload, payload.readerIndex(), length);
+        int crc32c = checksums.computeCrc32c(append);
         if (crc32c != append.crc32c()) {
             throw new ContainerException(
                     ErrorCode.CHECKSUM_MISMATCH,
@@ -75,8 +77,8 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
         segments.clear();
         writers.clear();
         for (Append append : appends) {
-            segments.add(machine.pinSegment(append.segmentId(), serial));
-            writers.add(machine.pinWriter(new WriterKey(append.segmentId(), append.writerId()), serial));
+            segments.add(machine.pinSegment(append.writer().segmentId(), serial));
+            writers.add(machine.pinWriter(append.writer(), serial));
         }
     }
 
@@ -110,6 +112,25 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
         appends.clear();
         if (releaser != null) {
             releaser.run();
+        }
+    }
+
+    /** Checksums consecutive payloads of one buffer through a single view of it. */
+    private static final class PayloadChecksums {
+        private final CRC32C checksum = new CRC32C();
+        private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+        private ByteBuffer view = buffer.nioBuffer();
+
+        @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares the contents.
+        int computeCrc32c(Append append) {
+            if (append.buffer() != buffer) {
+                buffer = append.buffer();
+                view = buffer.nioBuffer(0, buffer.capacity());
+            }
+            checksum.reset();
+            checksum.update(
+                    view.limit(append.payloadIndex() + append.payloadLength()).position(append.payloadIndex()));
+            return (int) checksum.getValue();
         }
     }
 }

@@ -110,8 +110,8 @@ final class GroupCommit implements LogWriter.Listener {
         chargeOperation(chargeBytes);
     }
 
-    void addAppend(LogOperation.AppendData append, ByteBuf payload) {
-        openBatch.addAppend(append, payload, payload.readerIndex());
+    void addAppend(LogOperation.AppendData append, ByteBuf payloads, int payloadIndex) {
+        openBatch.addAppend(append, payloads, payloadIndex);
         open.payloadBytes += append.length();
         chargeOperation(append.length() + MemoryAccount.OPERATION_BYTES);
     }

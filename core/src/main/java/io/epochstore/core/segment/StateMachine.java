@@ -159,7 +159,7 @@ final class StateMachine {
      * mistake its successor's append for its own. Deduplication precedes the other checks, so that a retry succeeds.
      */
     long append(Append append, @Nullable SegmentState segmentRow, @Nullable WriterState writerRow, NameScope scope) {
-        SegmentState segment = Rejections.requireSegment(append.segmentId(), segmentRow);
+        SegmentState segment = Rejections.requireSegment(append.writer().segmentId(), segmentRow);
         segment.checkAccess(scope);
         WriterState writer = requireGeneration(append, writerRow);
         if (append.sequence() <= writer.getLastSequence()) {
@@ -183,17 +183,17 @@ final class StateMachine {
                     offset);
         }
         var operation = new LogOperation.AppendData(
-                append.segmentId(),
-                append.writerId(),
+                append.writer().segmentId(),
+                append.writer().writerId(),
                 append.generation(),
                 append.sequence(),
                 Math.min(append.acknowledgedSequence(), writer.getLastSequence()),
                 offset,
-                append.payload().readableBytes(),
+                append.payloadLength(),
                 append.crc32c());
         segment.appendBytes(offset, operation.length());
         writer.applyAppend(operation);
-        log.addAppend(operation, append.payload());
+        log.addAppend(operation, append.buffer(), append.payloadIndex());
         return offset;
     }
 
@@ -214,8 +214,9 @@ final class StateMachine {
     private static ContainerException newRejection(ErrorCode code, Append append, String reason, long offset) {
         return new ContainerException(
                 code,
-                "sequence " + append.sequence() + " of writer " + append.writerId() + " on segment "
-                        + append.segmentId() + " is refused: " + reason,
+                "sequence " + append.sequence() + " of writer "
+                        + append.writer().writerId() + " on segment "
+                        + append.writer().segmentId() + " is refused: " + reason,
                 offset);
     }
 }

@@ -206,8 +206,8 @@ final class WriterClient {
         List<Append> appends = payloads.stream().map(this::buildAppend).toList();
         long sentToken = openToken;
         // Overwriting the payloads exposes any use after their release.
-        Runnable releasePayloads = () -> appends.forEach(append ->
-                append.payload().setZero(0, append.payload().capacity()).release());
+        Runnable releasePayloads = () -> appends.forEach(
+                append -> append.buffer().setZero(0, append.buffer().capacity()).release());
         return router.sendRequest(containerId, "append", context -> {
             List<Outcome<Long>> outcomes =
                     context.callContainer(container -> container.append(appends, releasePayloads));

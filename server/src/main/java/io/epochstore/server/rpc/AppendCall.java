@@ -7,6 +7,7 @@ import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendReply;
@@ -21,7 +22,6 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
@@ -110,20 +110,33 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
      */
     private void submitAppends(ReceivedAppends request) {
         IntObjectMap<ContainerBatch> batches = new IntObjectHashMap<>();
-        for (AppendHeader header : request.getHeaders()) {
-            batches.computeIfAbsent(getContainerOfSegment(header.getSegmentId()), ContainerBatch::new).payloadBytes +=
-                    header.getLength();
-        }
+        List<Run> runs = splitIntoRuns(request.getHeaders(), batches);
         try {
             batches.values()
                     .forEach(batch -> batch.payloads = allocator.buffer(batch.payloadBytes, batch.payloadBytes));
-            for (AppendHeader header : request.getHeaders()) {
-                batches.get(getContainerOfSegment(header.getSegmentId())).readAppend(header, request);
-            }
+            runs.forEach(run -> run.batch.readRun(run, request));
             batches.values().forEach(this::submitBatch);
         } finally {
             batches.values().forEach(batch -> batch.payloads.release());
         }
+    }
+
+    /** Also adds the runs' sizes to their {@code batches}. */
+    private static List<Run> splitIntoRuns(List<AppendHeader> headers, IntObjectMap<ContainerBatch> batches) {
+        List<Run> runs = new ArrayList<>();
+        for (int index = 0; index < headers.size(); ) {
+            int startIndex = index;
+            int containerId = getContainerOfSegment(headers.get(index).getSegmentId());
+            int payloadBytes = 0;
+            while (index < headers.size()
+                    && getContainerOfSegment(headers.get(index).getSegmentId()) == containerId) {
+                payloadBytes += headers.get(index++).getLength();
+            }
+            ContainerBatch batch = batches.computeIfAbsent(containerId, ContainerBatch::new);
+            batch.payloadBytes += payloadBytes;
+            runs.add(new Run(batch, headers.subList(startIndex, index), payloadBytes));
+        }
+        return runs;
     }
 
     private void submitBatch(ContainerBatch batch) {
@@ -174,6 +187,9 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
         }
     }
 
+    /** Consecutive appends to one container, whose payloads are copied together. */
+    private record Run(ContainerBatch batch, List<AppendHeader> headers, int payloadBytes) {}
+
     /** The appends of one request to one container. */
     private static final class ContainerBatch {
         private final int containerId;
@@ -186,18 +202,23 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
             this.containerId = containerId;
         }
 
-        void readAppend(AppendHeader header, ReceivedAppends request) {
-            request.readPayload(payloads, header.getLength());
-            requestIds.add(header.getRequestId());
-            appends.add(new Append(
-                    header.getSegmentId(),
-                    new UUID(header.getWriterIdHigh(), header.getWriterIdLow()),
-                    header.getGeneration(),
-                    header.getSequence(),
-                    header.getAcknowledgedSequence(),
-                    toExpectedOffset(header),
-                    header.getCrc32C(),
-                    payloads.readSlice(header.getLength())));
+        void readRun(Run run, ReceivedAppends request) {
+            int payloadIndex = payloads.writerIndex();
+            request.readPayload(payloads, run.payloadBytes);
+            for (AppendHeader header : run.headers) {
+                requestIds.add(header.getRequestId());
+                appends.add(new Append(
+                        new WriterKey(header.getSegmentId(), header.getWriterIdHigh(), header.getWriterIdLow()),
+                        header.getGeneration(),
+                        header.getSequence(),
+                        header.getAcknowledgedSequence(),
+                        toExpectedOffset(header),
+                        header.getCrc32C(),
+                        payloads,
+                        payloadIndex,
+                        header.getLength()));
+                payloadIndex += header.getLength();
+            }
         }
 
         /** A negative offset from the client must be refused, and not be mistaken for {@link Append#ANY_OFFSET}. */
