@@ -79,7 +79,9 @@ public final class CommandProcessor {
                 });
     }
 
-    /** Queues an admitted command. Call {@link #processQueue()} after the last of a series. */
+    /**
+     * Queues an admitted command, and applies it at once if it can, while its rows are in the processor's cache. Call {@link #processQueue()} after the last of a series.
+     */
     public void enqueue(Command<?> command) {
         checkState(!stopped, "epoch %s accepts no more commands", context.epoch());
 
@@ -90,6 +92,7 @@ public final class CommandProcessor {
         if (!loadPlanned && machine.hasUnloadedRows()) {
             blockedSerials.add(serial);
         }
+        applyLoadedCommands();
     }
 
     /** Makes all possible progress. Call it after each commit and each published checkpoint. */
@@ -101,12 +104,16 @@ public final class CommandProcessor {
         if (!log.hasRoom()) {
             log.writeIfDue();
         }
+        applyLoadedCommands();
+        log.writeIfDue();
+        machine.evictRows(log.getCommittedSerial());
+    }
+
+    private void applyLoadedCommands() {
         long endSerial = blockedSerials.isEmpty() ? nextSerial : blockedSerials.first();
         for (long serial = nextSerial - queue.size(); !suspended && serial < endSerial && log.hasRoom(); serial++) {
             log.applyCommand(queue.removeFirst(), serial, machine);
         }
-        log.writeIfDue();
-        machine.evictRows(log.getCommittedSerial());
     }
 
     private void startLoad() {
