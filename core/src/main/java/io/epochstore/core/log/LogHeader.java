@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.RandomAccess;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,9 +180,18 @@ public final class LogHeader {
                 : controlOperations.subList(controlIndexes[index], controlIndexes[index + 1]);
     }
 
-    List<LogOperation> decodeOperations(int index) {
-        return new BinaryReader(formattedKey, body, bodyPositions[index], body.length - bodyPositions[index])
-                .readList(reader -> LogCodec.readOperation(reader, segmentIds[index]));
+    /** Decodes all operations in the order of {@link #segments()}. */
+    public void forEachOperation(Consumer<LogOperation> action) {
+        for (int index = 0; index < segmentIds.length; index++) {
+            decodeOperations(index, action);
+        }
+    }
+
+    void decodeOperations(int index, Consumer<LogOperation> action) {
+        var reader = new BinaryReader(formattedKey, body, bodyPositions[index], body.length - bodyPositions[index]);
+        for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+            action.accept(LogCodec.readOperation(reader, segmentIds[index]));
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.epochstore.core.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -16,7 +17,9 @@ public record SegmentOperations(
         LogHeader header, int index, long segmentId, long startOffset, int payloadPosition, int payloadLength) {
     /** Returns all operations in commit order. Each call decodes them again. */
     public List<LogOperation> decodeOperations() {
-        return header.decodeOperations(index);
+        List<LogOperation> operations = new ArrayList<>();
+        header.decodeOperations(index, operations::add);
+        return operations;
     }
 
     /** Returns the operations other than appends, in commit order. */

@@ -157,7 +157,8 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
 
     private void mergeStoredWriters(Map<WriterKey, WriterState> writers) {
 
-        for (Optional<WriterRow> found : tables.getWriters(List.copyOf(writers.keySet()))) {
+        for (Optional<WriterRow> found :
+                tables.getWriters(writers.keySet().stream().sorted().toList())) {
             found.ifPresent(row -> requireNonNull(writers.get(row.getKey())).mergeStoredRow(row));
         }
     }
@@ -166,13 +167,14 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         long nextSerial = Math.max(1, tables.getCounter(Counter.NEXT_SERIAL));
         long lastCommitTimeMillis = tables.getCounter(Counter.LAST_COMMIT_TIME);
         for (LiveChunk chunk : log) {
-            lastCommitTimeMillis = chunk.getHeader().commitTimeMillis();
-            for (SegmentOperations section : chunk.getHeader().segments()) {
-                nextSerial = Math.max(nextSerial, section.segmentId() / Format.MAX_CONTAINERS + 1);
-                for (LogOperation operation : section.getControlOperations()) {
-                    if (operation instanceof LogOperation.OpenWriter open) {
-                        nextSerial = Math.max(nextSerial, open.generation() + 1);
-                    }
+            LogHeader header = chunk.getHeader();
+            lastCommitTimeMillis = header.commitTimeMillis();
+            if (!header.segments().isEmpty()) {
+                nextSerial = Math.max(nextSerial, header.segments().getLast().segmentId() / Format.MAX_CONTAINERS + 1);
+            }
+            for (LogOperation operation : header.getControlOperations()) {
+                if (operation instanceof LogOperation.OpenWriter open) {
+                    nextSerial = Math.max(nextSerial, open.generation() + 1);
                 }
             }
         }
@@ -185,19 +187,17 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         log.forEach(chunk -> chunk.getHeader().segments().forEach(section -> segmentIds.add(section.segmentId())));
         Map<Long, SegmentState> segments = loadStoredSegments(List.copyOf(segmentIds));
         Map<WriterKey, WriterState> writers = new LinkedHashMap<>();
+        Function<WriterKey, @Nullable WriterState> findWriter =
+                key -> writers.computeIfAbsent(key, _ -> new WriterState());
         // One pass in log order: visiting the operations segment by segment would miss the processor's cache on each.
         for (LiveChunk chunk : log) {
-            for (SegmentOperations section : chunk.getHeader().segments()) {
-                replaySegment(chunk.getHeader(), section, segments);
-                for (LogOperation operation : section.decodeOperations()) {
-                    replayWriter(
-                            operation,
-                            chunk.getHeader().commitTimeMillis(),
-                            key -> writers.computeIfAbsent(key, _ -> new WriterState()));
-                    if (operation instanceof LogOperation.TruncateSegment
-                            || operation instanceof LogOperation.DeleteSegment) {
-                        batch.putPendingMark(section.segmentId());
-                    }
+            LogHeader header = chunk.getHeader();
+            header.segments().forEach(section -> replaySegment(header, section, segments));
+            header.forEachOperation(operation -> replayWriter(operation, header.commitTimeMillis(), findWriter));
+            for (LogOperation operation : header.getControlOperations()) {
+                if (operation instanceof LogOperation.TruncateSegment
+                        || operation instanceof LogOperation.DeleteSegment) {
+                    batch.putPendingMark(operation.segmentId());
                 }
             }
         }
