@@ -23,7 +23,7 @@ async function openWriter(cluster, containerId, segmentId) {
 
 /**
  * Every attempt has the same generation and sequence, so any owner applies the append at most once.
- * For throughput, keep one stream open and send up to 1,024 appends before their replies arrive.
+ * For throughput, keep one stream open and send up to 4,096 appends before their replies arrive.
  */
 function appendPayload(cluster, containerId, writer, sequence, payload) {
   const header = {

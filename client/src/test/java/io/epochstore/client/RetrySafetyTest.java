@@ -81,7 +81,7 @@ class RetrySafetyTest extends ScriptedClusterFixture {
 
     @Test
     void callbackThatFillsAppendBufferDoesNotDeadlock() throws Exception {
-        reconnectClient(createConfig().setAppendBufferBytes(1 << 20));
+        reconnectClient(createConfig().setAppendBufferBytes(WINDOW << 10));
         int appendCount = 8 * WINDOW;
         var results = client.openWriter(SEGMENT_ID)
                 .thenApply(writer -> Stream.generate(() -> writer.append(PAYLOAD))

@@ -15,7 +15,7 @@ public final class ProtocolLimits {
     public static final int MAX_BATCH_ITEMS = 8192;
 
     /** The maximum difference between an append's sequence and its acknowledged sequence. */
-    public static final int MAX_UNACKNOWLEDGED_APPENDS = 1024;
+    public static final int MAX_UNACKNOWLEDGED_APPENDS = 4096;
 
     /** The maximum data size of one response to a range read. */
     public static final int MAX_READ_RESPONSE_BYTES = 4 << 20;

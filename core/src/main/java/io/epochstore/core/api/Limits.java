@@ -9,7 +9,7 @@ public final class Limits {
     public static final int MAX_BATCH_BYTES = 32 << 20;
 
     /** How many of a writer's latest appends can be retried and return their original offsets. */
-    public static final int MAX_UNACKNOWLEDGED_APPENDS = 1024;
+    public static final int MAX_UNACKNOWLEDGED_APPENDS = 4096;
 
     private Limits() {}
 }
