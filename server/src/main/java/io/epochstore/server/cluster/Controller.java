@@ -31,6 +31,7 @@ final class Controller {
 
     private final long selfIncarnation;
     private final MembershipPolicy membership;
+    private final RestartHistory restarts = new RestartHistory();
     private final ContainerTimers slowHandoffThresholds = new ContainerTimers(Duration.ofSeconds(3));
     private final ContainerTimers handoffTimeouts = new ContainerTimers(Duration.ofSeconds(20));
     private final ContainerTimers moveCooldowns = new ContainerTimers(Duration.ofSeconds(20));
@@ -58,6 +59,7 @@ final class Controller {
     /** Returns the assignment to write, which names this member as controller, or empty if no change is due. */
     Optional<Assignment> planAssignment(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
         membership.observeMembers(view, peers, nowNanos);
+        restarts.observeMembers(view.assignment().getMembersList(), nowNanos);
         Assignment.Builder next = view.assignment().toBuilder().setController(selfIncarnation);
         Map<Long, Availability> liveMembers = membership.updateMembers(next, view.registrations(), peers, nowNanos);
         Map<ReportKey, HostedContainer> reports = collectReports(liveMembers.keySet(), peers);
@@ -85,6 +87,7 @@ final class Controller {
     /** Keeps a member ready to succeed the controller, with takeover hints and failure histories. */
     void observeCluster(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
         membership.observeMembers(view, peers, nowNanos);
+        restarts.observeMembers(view.assignment().getMembersList(), nowNanos);
         for (MemberEntry entry : view.getLiveMembers()) {
             if (peers.apply(entry.getMember().getIncarnation()) instanceof PeerHealth.Alive(Heartbeat heartbeat)) {
                 recordCounters(heartbeat);
@@ -217,7 +220,8 @@ final class Controller {
                     (double) (BASE_LOAD_BYTES_PER_SECOND + load),
                     movable));
         }
-        for (ContainerPlacement placement : Placement.planPlacement(current, liveMembers)) {
+        for (ContainerPlacement placement :
+                Placement.planPlacement(current, liveMembers, member -> restarts.getUptime(member, nowNanos))) {
             ContainerEntry.Builder entry = next.getContainersBuilder(placement.containerId());
             if (placement.owner() != entry.getOwner()) {
                 setOwner(entry, placement.owner());

@@ -149,7 +149,8 @@ final class MembershipPolicy {
             boolean live = isLive(entry, registered, health, connectivity, nowNanos);
             if (live) {
                 liveMembers.put(incarnation, getAvailability(entry, registered, health, nowNanos));
-            } else if (entry.getLive()) {
+            } else if (entry.getLive()
+                    && next.getContainersList().stream().anyMatch(container -> container.getOwner() == incarnation)) {
                 LOG.info(
                         "Failing over node {}: {}",
                         entry.getMember().getNodeId(),

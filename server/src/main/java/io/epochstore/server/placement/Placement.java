@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /** Computes the next placement of containers: failover first, then drain, then balancing. */
@@ -19,10 +20,13 @@ public final class Placement {
     private final List<ContainerPlacement> containers = new ArrayList<>();
     private final Map<Long, Availability> liveMembers;
     private final Map<Long, MemberLoad> destinations = new TreeMap<>();
-    private final Comparator<MemberLoad> destinationOrder;
+    private final LongFunction<Uptime> uptimes;
+    private final double meanLoad;
 
-    private Placement(List<ContainerPlacement> current, Map<Long, Availability> liveMembers) {
+    private Placement(
+            List<ContainerPlacement> current, Map<Long, Availability> liveMembers, LongFunction<Uptime> uptimes) {
         this.liveMembers = liveMembers;
+        this.uptimes = uptimes;
         boolean onlyDegraded = !liveMembers.containsValue(Availability.ACCEPTING)
                 && !liveMembers.containsValue(Availability.CONGESTED);
         liveMembers.forEach((member, availability) -> {
@@ -30,12 +34,7 @@ public final class Placement {
                 destinations.put(member, new MemberLoad(member, availability == Availability.CONGESTED));
             }
         });
-        // A finite penalty keeps the containers from converging on the few members that are not congested.
-        double meanLoad =
-                current.stream().mapToDouble(ContainerPlacement::load).sum() / Math.max(1, destinations.size());
-        this.destinationOrder = Comparator.<MemberLoad>comparingDouble(
-                        member -> member.getLoad() + (member.isCongested() ? meanLoad : 0))
-                .thenComparingLong(MemberLoad::getMember);
+        this.meanLoad = current.stream().mapToDouble(ContainerPlacement::load).sum() / Math.max(1, destinations.size());
         for (ContainerPlacement container : current) {
             int index = containers.size();
             checkArgument(
@@ -57,8 +56,8 @@ public final class Placement {
      * @param liveMembers every member that is not failed
      */
     public static List<ContainerPlacement> planPlacement(
-            List<ContainerPlacement> current, Map<Long, Availability> liveMembers) {
-        var placement = new Placement(current, liveMembers);
+            List<ContainerPlacement> current, Map<Long, Availability> liveMembers, LongFunction<Uptime> uptimes) {
+        var placement = new Placement(current, liveMembers, uptimes);
         if (!placement.destinations.isEmpty()) {
             boolean assigned = placement.assignUnownedContainers();
             placement.drainMembers();
@@ -78,7 +77,7 @@ public final class Placement {
     private boolean assignUnownedContainers() {
         List<ContainerPlacement> unowned = selectByDescendingLoad(container -> container.owner() == NO_MEMBER);
         for (ContainerPlacement container : unowned) {
-            MemberLoad destination = Collections.min(destinations.values(), destinationOrder);
+            MemberLoad destination = selectDestination(container);
             addToMember(container.withOwner(destination.getMember()), destination);
         }
         return !unowned.isEmpty();
@@ -86,12 +85,30 @@ public final class Placement {
 
     private void drainMembers() {
         for (ContainerPlacement container : selectByDescendingLoad(this::awaitsDrain)) {
-            MemberLoad destination = Collections.min(destinations.values(), destinationOrder);
+            MemberLoad destination = selectDestination(container);
             if (destination.getHandoffCapacity() == 0) {
                 return;
             }
             addToMember(container.withTarget(destination.getMember()), destination);
         }
+    }
+
+    /**
+     * Returns the least loaded member, except for a hot container. That one gets a member to itself in any case, and
+     * each of its stalls affects many appends, so the member's uptime counts first.
+     */
+    private MemberLoad selectDestination(ContainerPlacement container) {
+        // A finite penalty keeps the containers from converging on the few members that are not congested.
+        Comparator<MemberLoad> byLoad =
+                Comparator.comparingDouble(member -> member.getLoad() + (member.isCongested() ? meanLoad : 0));
+        if (container.load() <= meanLoad) {
+            return Collections.min(destinations.values(), byLoad);
+        }
+        Comparator<MemberLoad> byUptime = Comparator.comparing(member -> uptimes.apply(member.getMember()));
+        return destinations.values().stream()
+                .filter(member -> !member.isCongested() && member.getMaxContainerLoad() <= meanLoad)
+                .min(byUptime.thenComparing(byLoad))
+                .orElseGet(() -> Collections.min(destinations.values(), byLoad));
     }
 
     private boolean awaitsDrain(ContainerPlacement container) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,8 @@ class PlacementTest {
         ModelCluster cluster = createFleet(new Random(seed));
         cluster.members.remove(7L);
 
-        for (ContainerPlacement after : Placement.planPlacement(cluster.containers, cluster.members)) {
+        for (ContainerPlacement after :
+                Placement.planPlacement(cluster.containers, cluster.members, _ -> Uptime.WARM)) {
             ContainerPlacement before = cluster.containers.get(after.containerId());
             assertThat(cluster.members).containsKey(after.owner());
             assertThat(after.equals(before)).isEqualTo(before.owner() != 7);
@@ -84,11 +86,20 @@ class PlacementTest {
     void rollingRestartMovesEachContainerAboutTwice(@ForAll long seed) {
         ModelCluster cluster = createFleet(new Random(seed));
         int moveCount = 0;
+        int hottestId = Collections.max(cluster.containers, Comparator.comparingDouble(ContainerPlacement::load))
+                .containerId();
         for (long member = 1; member <= 60; member++) {
+            boolean ownsHottest = cluster.containers.get(hottestId).owner() == member;
             cluster.members.put(member, Availability.DRAINING);
             moveCount += cluster.converge();
             assertThat(cluster.getMemberLoads().get(member)).isZero();
+            if (ownsHottest) {
+                assertThat(cluster.uptimes.getOrDefault(
+                                cluster.containers.get(hottestId).owner(), Uptime.WARM))
+                        .isEqualTo(member > 6 ? Uptime.RESTARTED : Uptime.WARM);
+            }
             cluster.members.remove(member);
+            cluster.uptimes.putAll(Map.of(member + 100, Uptime.COLD, member + 95, Uptime.RESTARTED));
             cluster.members.put(member + 100, Availability.ACCEPTING);
             moveCount += cluster.converge();
             assertThat(cluster.getMemberLoads().get(member + 100)).isPositive();
@@ -136,7 +147,8 @@ class PlacementTest {
     void targetSucceedsOwnerThatFailsDuringHandoff() {
         List<ContainerPlacement> moving = List.of(new ContainerPlacement(0, 1, 3, 1, true));
 
-        assertThat(Placement.planPlacement(moving, Map.of(2L, Availability.ACCEPTING, 3L, Availability.ACCEPTING)))
+        assertThat(Placement.planPlacement(
+                        moving, Map.of(2L, Availability.ACCEPTING, 3L, Availability.ACCEPTING), _ -> Uptime.WARM))
                 .containsExactly(new ContainerPlacement(0, 3, NO_MEMBER, 1, true));
     }
 
@@ -153,6 +165,7 @@ class PlacementTest {
         private static final int MAX_ROUNDS = 50;
 
         private final Map<Long, Availability> members = new HashMap<>();
+        private final Map<Long, Uptime> uptimes = new HashMap<>();
         private List<ContainerPlacement> containers;
 
         ModelCluster(int memberCount, int containerCount) {
@@ -181,7 +194,8 @@ class PlacementTest {
         int converge() {
             int moveCount = 0;
             for (int round = 0; round < MAX_ROUNDS; round++) {
-                List<ContainerPlacement> next = Placement.planPlacement(containers, members);
+                List<ContainerPlacement> next = Placement.planPlacement(
+                        containers, members, member -> uptimes.getOrDefault(member, Uptime.WARM));
                 if (next.equals(containers)) {
                     return moveCount;
                 }
