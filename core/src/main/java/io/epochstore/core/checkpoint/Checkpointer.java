@@ -1,11 +1,13 @@
 package io.epochstore.core.checkpoint;
 
+import com.google.common.collect.Comparators;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.segment.CommittedState;
 import io.epochstore.core.segment.EpochContext;
 import io.epochstore.core.segment.LiveChunk;
 import io.epochstore.core.segment.OneShotTimer;
 import io.epochstore.runtime.Futures;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -22,6 +24,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Checkpointer implements AutoCloseable {
     /** Inherited log is read back within the recovery budget, so its checkpoints are smaller. */
     private static final int MAX_INHERITED_BYTES = 64_000_000;
+
+    private static final Duration FIRST_COMMIT_TIMEOUT = Duration.ofMillis(500);
 
     private final EpochContext context;
     private final CheckpointSettings settings;
@@ -59,13 +63,29 @@ public final class Checkpointer implements AutoCloseable {
         this.timer = new OneShotTimer(context.executor(), this::requestCheckpoint);
     }
 
-    /** Takes note of the next live log chunk. */
+    /**
+     * Takes note of the live log of earlier epochs. Its checkpoint starts with this epoch's first commit, so that
+     * frequent moves cannot accumulate log, and reading it back does not delay the appends that awaited the takeover.
+     */
+    public void inheritChunks(List<LiveChunk> chunks) {
+        chunks.forEach(this::enqueueChunk);
+        requestedCount = addedCount;
+        if (!chunks.isEmpty()) {
+            timer.startIfIdle(Comparators.min(FIRST_COMMIT_TIMEOUT, settings.maxDelay()));
+        }
+    }
+
+    /** Takes note of the next committed log chunk. */
     public void addChunk(LiveChunk chunk) {
+        enqueueChunk(chunk);
+        startDueCheckpoints();
+    }
+
+    private void enqueueChunk(LiveChunk chunk) {
         unstarted.addLast(chunk);
         unstartedBytes += chunk.getHeader().sizeBytes();
         addedCount++;
         bufferedBytes.addAndGet(closed ? 0 : chunk.getChargedBytes());
-        startDueCheckpoints();
     }
 
     /** Returns the memory that a call of {@link #requestCheckpoint} would newly cover. Thread-safe. */

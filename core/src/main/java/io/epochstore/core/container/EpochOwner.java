@@ -79,11 +79,10 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         background = new BackgroundWork(node, context, host, retentionPaused);
     }
 
-    /** Starts background work. The inherited log is checkpointed at once, so that frequent moves cannot accumulate it. */
+    /** Starts background work. */
     void start() {
         appendMemory.addHolder(this);
-        state.getSnapshot().log().forEach(checkpointer::addChunk);
-        checkpointer.requestCheckpoint();
+        checkpointer.inheritChunks(state.getSnapshot().log());
         publisher.publishNow();
         state.getSnapshot().log().forEach(background::onCommitted);
         suspectIntervals.start(commands);
