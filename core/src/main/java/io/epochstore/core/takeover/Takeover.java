@@ -100,13 +100,16 @@ public final class Takeover {
      *
      * <p>If {@code position} is one that the owner has committed, this takes three rounds and probes nothing, since the
      * claim verifies the end. If a slot is missing, it recovers read-only, so that a loss is reported before the handoff.
+     * Another call for the same epoch reads only what is new.
      *
      * @param onJournal receives a recent journal version as soon as one is known, and must not block
      */
     public void prefetch(TakeoverHint position, Consumer<JournalState> onJournal) {
-        prefetched = epochs.readHinted(position.epoch())
-                .map(epochRecord -> new EpochRecovery(store, scheduler, epochRecord))
-                .orElse(null);
+        if (prefetched == null || prefetched.getEpoch() != position.epoch()) {
+            prefetched = epochs.readHinted(position.epoch())
+                    .map(epochRecord -> new EpochRecovery(store, scheduler, epochRecord))
+                    .orElse(null);
+        }
         if (prefetched == null || !prefetched.tryReadBelow(position, onJournal)) {
             recoverReadOnly(position).ifPresent(state -> onJournal.accept(state.journal()));
         }

@@ -239,8 +239,7 @@ final class ContainerSupervisor {
         TakeoverHint hint = Hints.toHint(getEntry().getHint());
         String description = "takeover";
         if (planned) {
-            hint = requestPosition().orElse(hint);
-            scheduler.await(container.prefetch(hint));
+            hint = prefetchState(container, hint);
             long prefetchMillis = stopwatch.elapsed().toMillis();
             hint = requestHandoff().orElse(hint);
             context.metrics().recordHandoff(Duration.ofMillis(prefetchMillis), stopwatch.elapsed());
@@ -269,6 +268,19 @@ final class ContainerSupervisor {
                 description,
                 durationMillis);
         applyAssignment();
+    }
+
+    /** Prefetches up to the owner's position, and returns that position, or {@code hint} if the owner does not answer. */
+    private TakeoverHint prefetchState(Container container, TakeoverHint hint) {
+        Optional<TakeoverHint> answer = requestPosition();
+        TakeoverHint first = answer.orElse(hint);
+        scheduler.await(container.prefetch(first));
+        TakeoverHint latest = answer.flatMap(_ -> requestPosition()).orElse(first);
+        if (latest.journalOffset() != first.journalOffset()) {
+            // The owner may have published a table chunk, which would otherwise load while appends wait.
+            scheduler.await(container.prefetch(latest));
+        }
+        return latest;
     }
 
     private Optional<TakeoverHint> requestPosition() {
