@@ -5,6 +5,9 @@ ARG VERSION=0.1.0
 ADD epochstore-${VERSION}.tar.gz /opt/
 ENV PATH=/opt/epochstore-${VERSION}/bin:$PATH
 
+# The AOT caches are specific to this image's JVM.
+RUN epochstore train
+
 USER 10001:10001
 EXPOSE 7400 7480
 

@@ -70,6 +70,11 @@ public final class Main {
     private static CommandLine createCommandLine(List<Class<?>> commands) {
         var commandLine = new CommandLine(new Main());
         commands.forEach(commandLine::addSubcommand);
+        // The launcher script implements this command.
+        commandLine
+                .getCommandSpec()
+                .usageMessage()
+                .footer("%nRun 'epochstore train' after an installation to create the JVM's AOT caches.");
         return commandLine
                 .setExecutionExceptionHandler(new ErrorReporter())
                 .setParameterExceptionHandler(new ErrorReporter())

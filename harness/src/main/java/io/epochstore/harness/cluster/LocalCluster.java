@@ -218,7 +218,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private ChildProcess launchTool(List<String> arguments) {
-        return launcher.launch(arguments.getFirst(), ProcessLauncher.TOOL_OPTIONS, cores.getSharedCores(), arguments);
+        return launcher.launch(arguments.getFirst(), JvmKind.TOOL, cores.getSharedCores(), arguments);
     }
 
     private LocalNode createNode(int index, Partition partition) {
@@ -232,7 +232,7 @@ public final class LocalCluster implements AutoCloseable {
                 spec.firstNodePort() == 0 ? LoopbackPorts.findFreePort() : spec.firstNodePort() + index,
                 options -> launcher.launch(
                         id,
-                        ProcessLauncher.NODE_OPTIONS,
+                        JvmKind.NODE,
                         cores.getNodeCores(index),
                         // The fields are read at each launch, since their setters follow the constructor.
                         Stream.of(arguments, List.of("--store", nodeStoreUri), nodeOptions, options)

@@ -25,7 +25,7 @@ public final class NodeHost implements AutoCloseable {
                 spec.port(),
                 options -> launcher.launch(
                         nodeId,
-                        ProcessLauncher.NODE_OPTIONS,
+                        JvmKind.NODE,
                         List.of(),
                         ImmutableList.<String>builder()
                                 .add("node")

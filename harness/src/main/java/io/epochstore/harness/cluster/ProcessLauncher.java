@@ -14,8 +14,6 @@ import java.util.Optional;
 
 /** Starts {@code epochstore} commands with this JVM's executable and class path. Thread-safe. */
 final class ProcessLauncher implements AutoCloseable {
-    static final String NODE_OPTIONS = "conf/node.jvm-options";
-    static final String TOOL_OPTIONS = "conf/tool.jvm-options";
     private static final String HOME_PROPERTY = "epochstore.home";
     private static final String MAIN_CLASS = "io.epochstore.cli.Main";
 
@@ -38,14 +36,14 @@ final class ProcessLauncher implements AutoCloseable {
      *
      * @param cores the cores that the process may use; empty means unrestricted
      */
-    synchronized ChildProcess launch(String name, String optionsFile, List<Integer> cores, List<String> arguments) {
+    synchronized ChildProcess launch(String name, JvmKind kind, List<Integer> cores, List<String> arguments) {
         checkState(!closed, "cannot start %s: the cluster is closed", name);
         List<String> command = new ArrayList<>();
         if (!cores.isEmpty()) {
             command.addAll(List.of("taskset", "-c", Joiner.on(',').join(cores)));
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add("@" + home.resolve(optionsFile));
+        command.addAll(kind.resolveOptions(home));
         command.add("-D" + HOME_PROPERTY + "=" + home);
         emulatorTls.ifPresent(
                 tls -> tls.getTrustProperties().forEach((key, value) -> command.add("-D" + key + "=" + value)));
@@ -91,12 +89,13 @@ final class ProcessLauncher implements AutoCloseable {
     /** Searches upwards from the launcher's property, or from the working directory, as in a test. */
     private static Path findHome() {
         Path start = Path.of(System.getProperty(HOME_PROPERTY, "")).toAbsolutePath();
+        String marker = JvmKind.NODE.getOptionsFile();
         for (Path directory = start; directory != null; directory = directory.getParent()) {
-            if (Files.exists(directory.resolve(NODE_OPTIONS))) {
+            if (Files.exists(directory.resolve(marker))) {
                 return directory;
             }
         }
         throw new ClusterException(
-                "no %s at or above %s; set the system property %s".formatted(NODE_OPTIONS, start, HOME_PROPERTY));
+                "no %s at or above %s; set the system property %s".formatted(marker, start, HOME_PROPERTY));
     }
 }
