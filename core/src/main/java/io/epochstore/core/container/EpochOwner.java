@@ -42,7 +42,6 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final SuspectIntervalRecorder suspectIntervals;
     private final BackgroundWork background;
     private final CompletableFuture<Void> journalFull = new CompletableFuture<>();
-    private boolean processingScheduled;
 
     EpochOwner(
             NodeResources node,
@@ -90,15 +89,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     }
 
     void submitCommand(Command<?> command) {
-        commands.enqueue(command);
-        // Commands that are already in the executor's queue join this one's row load and log chunk.
-        if (!processingScheduled) {
-            processingScheduled = true;
-            context.executor().execute(() -> {
-                processingScheduled = false;
-                commands.processQueue();
-            });
-        }
+        commands.submitCommand(command);
     }
 
     <T> CompletableFuture<T> startQuery(Function<SegmentQueries, T> query) {
@@ -169,6 +160,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     List<Command<?>> stopAccepting() {
         checkpointer.close();
         publisher.close();
+        commands.queueDeferred();
         return commands.takeUnapplied();
     }
 

@@ -23,6 +23,7 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
     private final List<RowCache.Entry<Long, SegmentState>> segments;
     private final List<RowCache.Entry<WriterKey, WriterState>> writers;
     private @Nullable Runnable payloadReleaser;
+    private long payloadBytes;
 
     public AppendCommand(List<Append> appends, Runnable payloadReleaser) {
         this.appends = new ArrayList<>(appends);
@@ -35,7 +36,7 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
     @Override
     long validate() {
         Rejections.checkAtMost("batch item count", appends.size(), Limits.MAX_BATCH_ITEMS);
-        long payloadBytes = 0;
+
         long validPayloadBytes = 0;
         var checksums = new PayloadChecksums();
         for (int index = 0; index < appends.size(); index++) {
@@ -50,6 +51,11 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
         }
         Rejections.checkAtMost("batch payload size", validPayloadBytes, Limits.MAX_BATCH_BYTES);
         return payloadBytes + (long) Math.max(1, appends.size()) * MemoryAccount.OPERATION_BYTES;
+    }
+
+    /** Returns the total size of the payloads, once the command is admitted. */
+    long getPayloadBytes() {
+        return payloadBytes;
     }
 
     private static void validateAppend(Append append, PayloadChecksums checksums) {

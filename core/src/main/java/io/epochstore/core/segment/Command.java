@@ -81,6 +81,10 @@ public abstract sealed class Command<T> permits AppendCommand, OpenWritersComman
         }
     }
 
+    final long getChargedBytes() {
+        return chargedBytes;
+    }
+
     /** Passes part of the charge to the log chunk that holds the command's operations. */
     final void transferCharge(long bytes) {
         checkState(bytes <= chargedBytes, "operations need %s bytes, but %s are charged", bytes, chargedBytes);

@@ -95,6 +95,10 @@ final class GroupCommit implements LogWriter.Listener {
         return oldest.commands.isEmpty() ? appliedSerial : oldest.firstSerial - 1;
     }
 
+    boolean hasOpenChunk() {
+        return !openBatch.isEmpty();
+    }
+
     boolean hasRoom() {
         return open.chargedBytes < settings.maxChunkBytes();
     }

@@ -239,4 +239,24 @@ class AppendTest {
             assertThat(container.getStatus().load()).isEqualTo(new ContainerStatus.Load(200, 200, 0));
         });
     }
+
+    @Test
+    void deferredAppendsPrecedeALaterSealAndSurviveAHandoff() {
+        CommitSettings commit = CommitSettings.DEFAULT.withPolicy(CommitPolicy.ofFixedInterval(Duration.ofSeconds(1)));
+        runScenario(ContainerConfig.DEFAULT.withCommit(commit), cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer sealed = cluster.createSegment(container, "sealed");
+            Writer open = cluster.createSegment(container, "open");
+            var _ = cluster.startAppend(container, open.newAppend(1, "x"));
+
+            var beforeSeal = cluster.startAppend(container, sealed.newAppend(1, "abc"));
+            assertThat(cluster.await(container.sealSegment(sealed.segmentId())).length())
+                    .isEqualTo(3);
+            assertThat(cluster.await(beforeSeal)).isZero();
+
+            var beforeHandoff = cluster.startAppend(container, open.newAppend(2, "y"));
+            cluster.await(container.handOff());
+            assertThat(cluster.await(beforeHandoff)).isOne();
+        });
+    }
 }
