@@ -63,6 +63,10 @@ public record ContainerConfig(
         return new ContainerConfig(memory, commit, checkpoint, newTable, read, compaction, gc, journalRecordsPerEpoch);
     }
 
+    public ContainerConfig withRead(ReadSettings newRead) {
+        return new ContainerConfig(memory, commit, checkpoint, table, newRead, compaction, gc, journalRecordsPerEpoch);
+    }
+
     public ContainerConfig withCompaction(CompactionSettings newCompaction) {
         return new ContainerConfig(memory, commit, checkpoint, table, read, newCompaction, gc, journalRecordsPerEpoch);
     }

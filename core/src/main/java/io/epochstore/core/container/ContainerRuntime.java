@@ -10,6 +10,8 @@ import io.epochstore.core.api.MemoryPool.Priority;
 import io.epochstore.core.gc.DeletionPacer;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.read.ReadAheadThrottle;
+import io.epochstore.core.read.ReadResources;
 import io.epochstore.core.segment.CommitActivity;
 import io.epochstore.core.table.BlockCache;
 import io.epochstore.objectstore.ObjectStore;
@@ -53,7 +55,10 @@ public final class ContainerRuntime implements ContainerFactory {
                 config,
                 new AppendMemory(memoryPool.createBudget(memory.appendBytes(), Priority.LOW)),
                 memoryPool.createBudget(memory.recoveryBytes(), Priority.NORMAL),
-                memoryPool.createBudget(memory.readBytes(), Priority.NORMAL),
+                new ReadResources(
+                        memoryPool.createBudget(memory.readBytes(), Priority.NORMAL),
+                        new ReadAheadThrottle(environment.clock()),
+                        config.read()),
                 memoryPool.createBudget(memory.compactionBytes(), Priority.LOW),
                 new BlockCache(memory.blockCacheBytes()),
                 new DeletionPacer(environment.clock()),

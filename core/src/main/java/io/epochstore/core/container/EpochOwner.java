@@ -7,6 +7,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.checkpoint.Checkpointer;
 import io.epochstore.core.checkpoint.Publisher;
 import io.epochstore.core.checkpoint.VersionSet;
+import io.epochstore.core.read.ReadAheadThrottle;
 import io.epochstore.core.segment.Command;
 import io.epochstore.core.segment.CommandProcessor;
 import io.epochstore.core.segment.CommitClock;
@@ -30,6 +31,7 @@ import java.util.function.Function;
 final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final EpochContext context;
     private final AppendMemory appendMemory;
+    private final ReadAheadThrottle readAheadThrottle;
     private final LoadCounters load;
     private final int journalRecordsPerEpoch;
     private final CommittedState state;
@@ -56,10 +58,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         this.context = context;
         this.load = load;
         appendMemory = node.appendMemory();
+        readAheadThrottle = node.reads().throttle();
         journalRecordsPerEpoch = config.journalRecordsPerEpoch();
         state = new CommittedState(context, account, scope.openTables(recovered.journal()), recovered.liveLog());
         var confirmer = new OwnershipConfirmer(context);
-        var source = new SegmentSource(context, state, node.readBudget(), config.read(), load.readBytes());
+        var source = new SegmentSource(context, state, node.reads(), load.readBytes());
         var commitClock = new CommitClock(
                 context.store().objects(),
                 context.environment().clock(),
@@ -131,7 +134,8 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     }
 
     @Override
-    public void onCommitted(LiveChunk chunk) {
+    public void onCommitted(LiveChunk chunk, long latencyNanos) {
+        readAheadThrottle.recordCommitLatency(latencyNanos);
         tails.onCommitted(chunk);
         suspectIntervals.checkCommitTime(chunk.getHeader().commitTimeMillis());
         background.onCommitted(chunk);

@@ -2,6 +2,7 @@ package io.epochstore.core.container;
 
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.gc.DeletionPacer;
+import io.epochstore.core.read.ReadResources;
 import io.epochstore.core.segment.CommitActivity;
 import io.epochstore.core.table.BlockCache;
 import io.epochstore.objectstore.ObjectStore;
@@ -23,7 +24,7 @@ record NodeResources(
         ContainerConfig config,
         AppendMemory appendMemory,
         MemoryBudget recoveryBudget,
-        MemoryBudget readBudget,
+        ReadResources reads,
         MemoryBudget compactionBudget,
         BlockCache blockCache,
         DeletionPacer deletionPacer,

@@ -34,6 +34,7 @@ final class ReadAheadQueue {
     private final long endOffset;
     private final Scheduler scheduler;
     private final MemoryBudget budget;
+    private final ReadAheadThrottle throttle;
     private final ReadSettings settings;
     private final Queue<Fragment> fragments = new ArrayDeque<>();
     private final Queue<Request> requests = new ArrayDeque<>();
@@ -47,8 +48,7 @@ final class ReadAheadQueue {
             long startOffset,
             long endOffset,
             Scheduler scheduler,
-            MemoryBudget budget,
-            ReadSettings settings) {
+            ReadResources resources) {
         checkArgument(
                 startOffset >= 0 && startOffset <= endOffset,
                 "startOffset %s is outside 0..%s",
@@ -58,8 +58,9 @@ final class ReadAheadQueue {
         this.segmentId = segmentId;
         this.endOffset = endOffset;
         this.scheduler = scheduler;
-        this.budget = budget;
-        this.settings = settings;
+        this.budget = resources.budget();
+        this.throttle = resources.throttle();
+        this.settings = resources.settings();
         returnedOffset = startOffset;
         requestedOffset = startOffset;
         windowBytes = settings.requestSizeBytes();
@@ -124,6 +125,7 @@ final class ReadAheadQueue {
 
     private void fillWindow() {
         long reserveBytes = budget.getCapacityBytes() / BUDGET_RESERVE_DIVISOR;
+        long allowedBytes = (long) (throttle.getAllowedFraction() * (budget.getCapacityBytes() - reserveBytes));
         while (requestedOffset < endOffset && requests.size() < settings.maxConcurrentRequests()) {
             long offset = requestedOffset;
             Fragment fragment = findFragment(offset);
@@ -133,7 +135,8 @@ final class ReadAheadQueue {
                 if (length > SMALL_READ_BYTES || !budget.tryAcquire(length, reserveBytes)) {
                     budget.acquireBlocking(length, scheduler);
                 }
-            } else if (offset + length - returnedOffset > windowBytes || !budget.tryAcquire(length, -reserveBytes)) {
+            } else if (offset + length - returnedOffset > windowBytes
+                    || !budget.tryAcquire(length, allowedBytes - budget.getCapacityBytes())) {
                 return;
             }
             requests.add(new Request(

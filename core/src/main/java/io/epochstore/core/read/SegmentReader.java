@@ -2,7 +2,6 @@ package io.epochstore.core.read;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import java.util.Optional;
@@ -19,17 +18,16 @@ public final class SegmentReader implements AutoCloseable {
     private boolean reading;
     private boolean closed;
 
-    /** Creates a reader whose buffers are charged to {@code budget} until they are returned. Makes no request. */
+    /** Creates a reader whose buffers are charged to the read budget until they are returned. Makes no request. */
     public SegmentReader(
             ReadSource source,
             long segmentId,
             long startOffset,
             long endOffset,
             Scheduler scheduler,
-            MemoryBudget budget,
-            ReadSettings settings) {
+            ReadResources resources) {
         this.scheduler = scheduler;
-        queue = new ReadAheadQueue(source, segmentId, startOffset, endOffset, scheduler, budget, settings);
+        queue = new ReadAheadQueue(source, segmentId, startOffset, endOffset, scheduler, resources);
     }
 
     /**

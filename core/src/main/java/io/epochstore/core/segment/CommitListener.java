@@ -2,8 +2,8 @@ package io.epochstore.core.segment;
 
 /** Observes the log of an epoch. Called on the epoch's executor. */
 public interface CommitListener {
-    /** Reports a chunk that is committed and part of the latest snapshot. */
-    void onCommitted(LiveChunk chunk);
+    /** Reports a chunk that is committed and part of the latest snapshot, {@code latencyNanos} after its write. */
+    void onCommitted(LiveChunk chunk, long latencyNanos);
 
     /** Reports that writes are blocked until a checkpoint shortens the live log. */
     void onLiveLogFull();

@@ -207,7 +207,8 @@ final class GroupCommit implements LogWriter.Listener {
     @Override
     public void onCommitted(LogChunk content) {
         Group group = inFlight.removeFirst();
-        pacer.recordLatency(context.environment().clock().nanoTime() - group.writeNanos);
+        long latencyNanos = context.environment().clock().nanoTime() - group.writeNanos;
+        pacer.recordLatency(latencyNanos);
         long requestBytes = (long) content.header().getAppendCount()
                 * (MemoryAccount.OPERATION_BYTES - MemoryAccount.COMMITTED_APPEND_BYTES);
         var chunk = new LiveChunk(content, group.chargedBytes - requestBytes);
@@ -215,7 +216,7 @@ final class GroupCommit implements LogWriter.Listener {
         state.appendChunk(chunk);
         account.release(requestBytes);
         group.commands.forEach(Command::reply);
-        listener.onCommitted(chunk);
+        listener.onCommitted(chunk, latencyNanos);
         if (drained != null && inFlight.isEmpty()) {
             drained.complete(null);
         }

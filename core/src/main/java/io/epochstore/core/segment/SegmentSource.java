@@ -1,6 +1,5 @@
 package io.epochstore.core.segment;
 
-import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.chunk.ChunkReader;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.log.LogChunk;
@@ -8,7 +7,7 @@ import io.epochstore.core.log.LogReader;
 import io.epochstore.core.log.SegmentOperations;
 import io.epochstore.core.read.ExtentResolver;
 import io.epochstore.core.read.Fragment;
-import io.epochstore.core.read.ReadSettings;
+import io.epochstore.core.read.ReadResources;
 import io.epochstore.core.read.ReadSource;
 import io.epochstore.core.read.SegmentReader;
 import io.netty.buffer.ByteBuf;
@@ -20,30 +19,24 @@ public final class SegmentSource implements ReadSource {
 
     private final EpochContext context;
     private final CommittedState state;
-    private final MemoryBudget readBudget;
-    private final ReadSettings settings;
+    private final ReadResources resources;
     private final AtomicLong deliveredBytes;
     private final ExtentResolver extentResolver;
     private final LogReader logReader;
 
     /** Creates a source that counts the bytes passed to readers and subscribers in {@code deliveredBytes}. */
     public SegmentSource(
-            EpochContext context,
-            CommittedState state,
-            MemoryBudget readBudget,
-            ReadSettings settings,
-            AtomicLong deliveredBytes) {
+            EpochContext context, CommittedState state, ReadResources resources, AtomicLong deliveredBytes) {
         this.context = context;
         this.state = state;
-        this.readBudget = readBudget;
-        this.settings = settings;
+        this.resources = resources;
         this.deliveredBytes = deliveredBytes;
         this.extentResolver = new ExtentResolver(new ChunkReader(context.store(), context.getScheduler()));
         this.logReader = new LogReader(context.store());
     }
 
     SegmentReader openReader(long segmentId, long startOffset, long endOffset) {
-        return new SegmentReader(this, segmentId, startOffset, endOffset, context.getScheduler(), readBudget, settings);
+        return new SegmentReader(this, segmentId, startOffset, endOffset, context.getScheduler(), resources);
     }
 
     void recordDelivery(ByteBuf bytes) {

@@ -91,6 +91,26 @@ class LifecycleTest {
     }
 
     @Test
+    void inheritedLogIsCheckpointedAfterFirstCommitOrTimeout() {
+        List.of(true, false)
+                .forEach(commits -> runScenario(cluster -> {
+                    cluster.store.setLatencyModel(_ -> Duration.ofMillis(1));
+                    Container source = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(source, "truck");
+                    cluster.append(source, writer.newAppend(1, "one"));
+                    Container target = cluster.openContainer("b");
+                    cluster.sleepMillis(200);
+                    assertThat(cluster.findKeys("/pack/")).isEmpty();
+
+                    if (commits) {
+                        cluster.append(target, writer.newAppend(2, "two"));
+                    }
+                    cluster.sleepMillis(commits ? 50 : 400);
+                    assertThat(cluster.findKeys("/pack/")).isNotEmpty();
+                }));
+    }
+
+    @Test
     void fullJournalStartsNewEpochWithoutFailingAppends() {
         ContainerConfig config = ContainerConfig.DEFAULT
                 .withJournalRecordsPerEpoch(16)

@@ -38,8 +38,9 @@ class ReadAheadBenchmark {
         simulation.run(environment -> {
             Scheduler scheduler = environment.scheduler();
             var source = new ColdSource(environment, extentBytes, new byte[settings.requestSizeBytes()]);
-            try (var reader = new SegmentReader(
-                    source, 1, 0, RANGE_BYTES, scheduler, MemoryBudget.createStandalone(512 << 20), settings)) {
+            var resources = new ReadResources(
+                    MemoryBudget.createStandalone(512 << 20), new ReadAheadThrottle(environment.clock()), settings);
+            try (var reader = new SegmentReader(source, 1, 0, RANGE_BYTES, scheduler, resources)) {
                 assertThat(Stream.generate(() -> scheduler.await(reader.readNext()))
                                 .takeWhile(Optional::isPresent)
                                 .mapToLong(bytes -> bytes.orElseThrow().readableBytes())

@@ -63,7 +63,12 @@ class SegmentReaderTest {
 
         SegmentReader openReader(int length) {
             return new SegmentReader(
-                    this, 1, BASE_OFFSET, BASE_OFFSET + length, environment.scheduler(), budget, SETTINGS);
+                    this,
+                    1,
+                    BASE_OFFSET,
+                    BASE_OFFSET + length,
+                    environment.scheduler(),
+                    new ReadResources(budget, new ReadAheadThrottle(environment.clock()), SETTINGS));
         }
 
         /** Reads until the end of the range or at least {@code minLength} bytes, and runs {@code afterRead} after each buffer. */

@@ -76,6 +76,23 @@ class TakeoverBoundTest {
     }
 
     @Test
+    void secondPrefetchReadsOnlyNewSlots() {
+        runScenario(1, fixture -> {
+            TestNode owner = fixture.startOwner("owner");
+            TestNode contender = fixture.startNode("contender");
+            owner.appendSerially(10);
+            contender.prefetch(owner.getHint());
+            owner.appendSerially(3);
+            long earlierReadCount = fixture.store.getRequestCount(Operation.READ);
+
+            contender.prefetch(owner.getHint());
+
+            assertThat(fixture.store.getRequestCount(Operation.READ) - earlierReadCount)
+                    .isEqualTo(3);
+        });
+    }
+
+    @Test
     void prefetchReportsLostLogChunk() {
         runScenario(1, fixture -> {
             TestNode owner = fixture.startOwner("owner");
