@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.epochstore.objectstore.http.RequestHead;
-import java.net.URI;
-import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -19,10 +17,6 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
-import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
  * Signs requests with Signature Version 4. Thread-safe.
@@ -38,9 +32,6 @@ final class RequestSigner {
 
     /** Far below both the clock skew that S3 accepts and the remaining lifetime at which credentials are refreshed. */
     private static final long MAX_CONTEXT_AGE_SECONDS = 5;
-
-    /** Selects the AWS SDK's signer, for the comparison in journal/s3-transport.md. */
-    private static final boolean USES_SDK_SIGNER = Boolean.getBoolean("epochstore.sdkSigner");
 
     private final BucketEndpoint endpoint;
     private final String hostHeader;
@@ -75,9 +66,6 @@ final class RequestSigner {
     }
 
     private RequestHead signInContext(S3Request request, SigningContext context) {
-        if (USES_SDK_SIGNER) {
-            return signWithSdk(request, context);
-        }
         request.putHeader("host", hostHeader)
                 .putHeader("x-amz-content-sha256", UNSIGNED_PAYLOAD)
                 .putHeader("x-amz-date", context.timestamp());
@@ -109,36 +97,6 @@ final class RequestSigner {
                 ALGORITHM + " Credential=" + context.credentials().accessKeyId().strip() + "/" + context.scope()
                         + ", SignedHeaders=" + headerNames + ", Signature="
                         + context.hmac().hashBytes(stringToSign));
-    }
-
-    private RequestHead signWithSdk(S3Request request, SigningContext context) {
-        String query = request.formatQuery();
-        String target = query.isEmpty() ? request.getEncodedPath() : request.getEncodedPath() + "?" + query;
-        SdkHttpRequest.Builder unsigned = SdkHttpRequest.builder()
-                .method(SdkHttpMethod.valueOf(request.getMethod().name()))
-                .protocol(endpoint.url().getScheme())
-                .host(endpoint.url().getHost())
-                .port(endpoint.url().getPort())
-                .encodedPath(request.getEncodedPath());
-        if (!query.isEmpty()) {
-            SdkHttpUtils.uriParams(URI.create(target)).forEach(unsigned::putRawQueryParameter);
-        }
-        request.getHeaders().forEach(unsigned::putHeader);
-        var head = new RequestHead(request.getMethod(), target);
-        AwsV4HttpSigner.create()
-                .sign(signing -> signing.identity(context.credentials())
-                        .request(unsigned.build())
-                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, endpoint.signingName())
-                        .putProperty(AwsV4HttpSigner.REGION_NAME, endpoint.signingRegion())
-                        .putProperty(
-                                AwsV4HttpSigner.SIGNING_CLOCK,
-                                Clock.fixed(Instant.ofEpochSecond(context.epochSecond()), ZoneOffset.UTC))
-                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
-                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
-                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
-                .request()
-                .forEachHeader((name, values) -> head.addHeader(name, values.getFirst()));
-        return head;
     }
 
     private SigningContext resolveContext(long epochSecond) {

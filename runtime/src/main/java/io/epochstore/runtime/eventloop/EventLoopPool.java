@@ -34,9 +34,6 @@ public final class EventLoopPool extends MultiThreadIoEventLoopGroup {
     /** A connection cannot change loops, so this bounds the load that can later arrive on one of them. */
     static final int CONNECTIONS_PER_ROUND = 16;
 
-    /** A variant for the comparison in journal/event-loops.md. */
-    private static final boolean ROUND_ROBIN = Boolean.getBoolean("epochstore.roundRobinLoops");
-
     private final LongSupplier nanoClock;
     private final List<MeteredEventLoop> loops;
 
@@ -73,9 +70,6 @@ public final class EventLoopPool extends MultiThreadIoEventLoopGroup {
      */
     @Override
     public IoEventLoop next() {
-        if (ROUND_ROBIN) {
-            return super.next();
-        }
         long nowNanos = nanoClock.getAsLong();
         for (MeteredEventLoop loop : loops) {
             if (loop.inEventLoop() && !loop.isBusy(nowNanos)) {

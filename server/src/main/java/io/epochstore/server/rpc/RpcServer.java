@@ -118,7 +118,7 @@ public final class RpcServer implements AutoCloseable {
 
     private static ServerChannel createListener(int maxConnections) {
         ServerChannel listener = EventLoopPool.createServerChannel();
-        listener.pipeline().addLast(new ConnectionLimiter(maxConnections), ReceiveBuffers.createListenerHandler());
+        listener.pipeline().addLast(new ConnectionLimiter(maxConnections));
         return listener;
     }
 
