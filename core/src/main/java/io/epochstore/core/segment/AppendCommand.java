@@ -50,7 +50,7 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
             }
         }
         Rejections.checkAtMost("batch payload size", validPayloadBytes, Limits.MAX_BATCH_BYTES);
-        return payloadBytes + (long) Math.max(1, appends.size()) * MemoryAccount.OPERATION_BYTES;
+        return MemoryAccount.computeBatchCharge(Math.max(1, appends.size()), payloadBytes);
     }
 
     /** Returns the total size of the payloads, once the command is admitted. */

@@ -25,6 +25,9 @@ public final class MemoryAccount {
     /** The charge for an operation that may contain a segment name. */
     static final int NAMED_OPERATION_BYTES = OPERATION_BYTES + Limits.MAX_NAME_BYTES;
 
+    /** An append holds about 300 bytes of heap until its reply. This limits all of them to a seventh of the budget. */
+    private static final int MIN_WAITING_APPEND_BYTES = 2048;
+
     private final MemoryBudget budget;
     private final BooleanSupplier sharesNode;
     private final AtomicLong chargedBytes = new AtomicLong();
@@ -32,6 +35,11 @@ public final class MemoryAccount {
     public MemoryAccount(MemoryBudget budget, BooleanSupplier sharesNode) {
         this.sharesNode = sharesNode;
         this.budget = budget;
+    }
+
+    /** Returns the charge for a batch of appends from its arrival to its reply. */
+    static long computeBatchCharge(long appendCount, long payloadBytes) {
+        return Math.max(payloadBytes + appendCount * OPERATION_BYTES, appendCount * MIN_WAITING_APPEND_BYTES);
     }
 
     boolean tryCharge(long bytes) {

@@ -100,6 +100,22 @@ class BackpressureTest {
     }
 
     @Test
+    void waitingTinyAppendsAreLimitedByTheirHeapSize() {
+        runScenario(SMALL_BUDGET, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.await(container.checkpointNow());
+            CompletableFuture<Void> release = cluster.holdCreates("a", "/log/");
+            List<CompletableFuture<Long>> results = LongStream.rangeClosed(1, 64)
+                    .mapToObj(sequence -> cluster.startAppend(container, writer.newAppend(sequence, "x")))
+                    .toList();
+            cluster.assertFailure(ErrorCode.OVERLOADED, results.get(63));
+            release.complete(null);
+            assertThat(cluster.await(results.get(62))).isEqualTo(62);
+        });
+    }
+
+    @Test
     void memoryPressureCheckpointsIdleContainer() {
         runScenario(SMALL_BUDGET, cluster -> {
             Container idle = cluster.openContainer("a");
