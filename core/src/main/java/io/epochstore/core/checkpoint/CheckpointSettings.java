@@ -15,7 +15,7 @@ import java.time.Duration;
  */
 public record CheckpointSettings(
         int logBytes, int logChunks, Duration maxDelay, int segmentChunkBytes, int maxConcurrency) {
-    private static final int LOG_BYTES_LIMIT = 256_000_000;
+    private static final int LOG_BYTES_LIMIT = 128_000_000;
 
     public static final CheckpointSettings DEFAULT =
             new CheckpointSettings(LOG_BYTES_LIMIT, 128, Duration.ofSeconds(15), 2_000_000, 8);

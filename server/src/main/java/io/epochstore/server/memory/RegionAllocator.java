@@ -30,6 +30,9 @@ public final class RegionAllocator extends AbstractByteBufAllocator implements B
 
     private static final int MIN_SAMPLE_WEIGHT_BYTES = 32 << 10;
 
+    /** The memory pool grants no more than this fraction of its size, so free pages above it are of no use. */
+    private static final double RESIDENT_FRACTION = 15.0 / 16;
+
     private final long limitBytes;
     private final Region region;
     private final ByteBufAllocator fallback;
@@ -40,14 +43,14 @@ public final class RegionAllocator extends AbstractByteBufAllocator implements B
     private long fallbackPeakBytes;
 
     /**
-     * Reserves {@code limitBytes} of address space until the process exits.
+     * Reserves {@code poolBytes} of address space until the process exits.
      *
      * @param fallback one of Netty's allocators; it also allocates all growable and heap buffers
      */
-    public RegionAllocator(long limitBytes, ByteBufAllocator fallback) {
+    public RegionAllocator(long poolBytes, ByteBufAllocator fallback) {
         super(/* preferDirect= */ true);
-        this.limitBytes = limitBytes;
-        this.region = new Region(limitBytes);
+        this.limitBytes = (long) (RESIDENT_FRACTION * poolBytes);
+        this.region = new Region(poolBytes);
         this.fallback = fallback;
         this.fallbackMetric = ((ByteBufAllocatorMetricProvider) fallback).metric();
     }

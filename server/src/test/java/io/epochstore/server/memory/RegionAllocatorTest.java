@@ -16,7 +16,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 class RegionAllocatorTest {
-    private static final int REGION_BYTES = 4 << 20;
+    private static final int REGION_BYTES = 8 << 20;
     private static final int BUFFER_BYTES = 1000;
 
     private final UnpooledByteBufAllocator fallback = new UnpooledByteBufAllocator(true);
@@ -40,7 +40,7 @@ class RegionAllocatorTest {
         var random = new Random(1);
         List<Allocation> live = new ArrayList<>();
         for (int step = 0; step < 500; step++) {
-            byte[] bytes = new byte[random.nextInt(1, 400_000)];
+            byte[] bytes = new byte[random.nextInt(1, 800_000)];
             random.nextBytes(bytes);
             live.add(new Allocation(allocateFixed(bytes.length).writeBytes(bytes), Unpooled.wrappedBuffer(bytes)));
             if (live.size() > 20) {
@@ -90,8 +90,8 @@ class RegionAllocatorTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void growthOfFallbackDiscardsOnlyFreePages() {
-        ByteBuf live = allocateFixed(REGION_BYTES / 2).writeByte(1);
-        allocateFixed(REGION_BYTES / 2).writeByte(2).release();
+        ByteBuf live = allocateFixed(REGION_BYTES / 4).writeByte(1);
+        allocateFixed(REGION_BYTES / 4).writeByte(2).release();
         assertThat(readFirstFreeByte()).isEqualTo(2);
 
         allocator.buffer(REGION_BYTES).release();
