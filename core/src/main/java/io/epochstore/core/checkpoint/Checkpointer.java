@@ -27,6 +27,8 @@ public final class Checkpointer implements AutoCloseable {
 
     private static final Duration FIRST_COMMIT_TIMEOUT = Duration.ofMillis(500);
 
+    private static final double MIN_FIRST_DELAY_FRACTION = 0.5;
+
     private final EpochContext context;
     private final CheckpointSettings settings;
     private final CheckpointUploader uploader;
@@ -39,6 +41,7 @@ public final class Checkpointer implements AutoCloseable {
     private long unstartedBytes;
     private final AtomicLong bufferedBytes = new AtomicLong();
     private int unpublishedCount;
+    private boolean staggered;
     private boolean closed;
 
     // Positions in the sequence of log chunks passed to addChunk.
@@ -105,6 +108,7 @@ public final class Checkpointer implements AutoCloseable {
         var published = new CompletableFuture<Void>();
         context.executor().execute(() -> {
             requestCheckpoint();
+            staggered = false;
             waiters.addLast(new Waiter(addedCount, published));
             completeWaiters();
         });
@@ -135,8 +139,15 @@ public final class Checkpointer implements AutoCloseable {
             });
         }
         if (!unstarted.isEmpty()) {
-            timer.startIfIdle(settings.maxDelay());
+            timer.startIfIdle(staggered ? settings.maxDelay() : drawFirstDelay());
+            staggered = true;
         }
+    }
+
+    /** Containers that start together, or that an operator checkpoints together, would otherwise stay in phase. */
+    private Duration drawFirstDelay() {
+        double fraction = context.environment().random().nextDouble(MIN_FIRST_DELAY_FRACTION, 1);
+        return Duration.ofMillis((long) (fraction * settings.maxDelay().toMillis()));
     }
 
     private boolean isDue() {
