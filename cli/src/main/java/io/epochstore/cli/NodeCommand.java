@@ -111,8 +111,8 @@ final class NodeCommand implements Callable<Integer> {
             names = "--event-loops",
             paramLabel = "N",
             converter = Quantities.CountConverter.class,
-            description = "Most threads for sockets and containers; a light load uses one.")
-    private int eventLoopCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+            description = "Threads for sockets and containers.")
+    private int eventLoopCount = Math.min(4, Runtime.getRuntime().availableProcessors());
 
     @Option(
             names = "--max-connections",

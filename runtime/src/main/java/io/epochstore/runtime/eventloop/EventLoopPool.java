@@ -31,9 +31,6 @@ import java.util.stream.StreamSupport;
  * work on. Sockets use epoll where it is available, and NIO elsewhere. See journal/event-loops.md.
  */
 public final class EventLoopPool extends MultiThreadIoEventLoopGroup {
-    /** A connection cannot change loops, so this bounds the load that can later arrive on one of them. */
-    static final int CONNECTIONS_PER_ROUND = 16;
-
     private final LongSupplier nanoClock;
     private final List<MeteredEventLoop> loops;
 
@@ -88,13 +85,14 @@ public final class EventLoopPool extends MultiThreadIoEventLoopGroup {
         return leastUtilized;
     }
 
-    /** Registers a long-lived connection. Loops that are not busy take {@link #CONNECTIONS_PER_ROUND} in turn. */
+    /**
+     * Registers a long-lived connection on the loop that has the fewest. It cannot change loops, and its load is still
+     * unknown, so connections are spread even while the pool is idle.
+     */
     @Override
     public ChannelFuture register(Channel channel) {
-        long nowNanos = nanoClock.getAsLong();
-        Comparator<MeteredEventLoop> preference = Comparator.comparing((MeteredEventLoop loop) -> loop.isBusy(nowNanos))
-                .thenComparingInt(loop -> loop.getConnectionCount() / CONNECTIONS_PER_ROUND);
-        return Collections.min(loops, preference).registerConnection(channel);
+        return Collections.min(loops, Comparator.comparingInt(MeteredEventLoop::getConnectionCount))
+                .registerConnection(channel);
     }
 
     /** Runs {@code action} after the caller's current task, on the same thread if that is one of the loops. */

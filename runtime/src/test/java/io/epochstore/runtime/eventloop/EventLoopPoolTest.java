@@ -57,23 +57,14 @@ class EventLoopPoolTest {
     }
 
     @Test
-    void registersARoundOfOpenConnectionsOnOneLoop() {
-        List<Channel> round = Stream.generate(this::registerChannel)
-                .limit(EventLoopPool.CONNECTIONS_PER_ROUND)
-                .toList();
-        EventLoop firstLoop = pool.next();
-        assertThat(round).extracting(Channel::eventLoop).containsOnly(firstLoop);
-        assertThat((Object) registerChannel().eventLoop()).isNotSameAs(firstLoop);
+    void registersAConnectionOnTheLoopWithTheFewestOpenOnes() {
+        List<Channel> channels = Stream.generate(this::registerChannel).limit(3).toList();
+        assertThat(channels).extracting(Channel::eventLoop).doesNotHaveDuplicates();
 
-        round.getFirst().close().syncUninterruptibly();
-        firstLoop.submit(() -> {}).syncUninterruptibly();
-        assertThat((Object) registerChannel().eventLoop()).isSameAs(firstLoop);
-    }
-
-    @Test
-    void registersNoConnectionOnABusyLoop() {
-        EventLoop busyLoop = blockNextLoop();
-        assertThat((Object) registerChannel().eventLoop()).isNotSameAs(busyLoop);
+        EventLoop vacatedLoop = channels.get(1).eventLoop();
+        channels.get(1).close().syncUninterruptibly();
+        vacatedLoop.submit(() -> {}).syncUninterruptibly();
+        assertThat((Object) registerChannel().eventLoop()).isSameAs(vacatedLoop);
     }
 
     private EventLoop blockNextLoop() {
