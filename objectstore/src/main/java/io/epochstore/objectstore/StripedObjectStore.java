@@ -48,12 +48,12 @@ public final class StripedObjectStore implements ObjectStore {
         return getBucket(key).read(key, range);
     }
 
-    /** Deletes from all buckets in parallel. A bucket that fails does so for its own keys only. */
     @Override
     public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
         return getBucket(key).readAsync(key, range, scheduler);
     }
 
+    /** Deletes from all buckets in parallel. A bucket that fails does so for its own keys only. */
     @Override
     public DeleteResult delete(List<String> keys) {
         List<CompletableFuture<DeleteResult>> requests = new ArrayList<>();
