@@ -44,8 +44,9 @@ record ContainerMover(Simulation simulation, SimulatedCluster cluster, RandomCho
         TakeoverHint hint = source.container().getStatus().hint();
         Instance target = assignTarget(source);
         var finalHint = new CompletableFuture<TakeoverHint>();
+        CompletableFuture<Void> prefetch = startPrefetch(source, target);
         Futures.addListener(
-                cluster.trackRequest("prefetch", target, target.container().prefetch(perturbHint(hint))),
+                choices.drawOneIn(2) ? prefetch : prefetch.thenCompose(_ -> startPrefetch(source, target)),
                 () -> Futures.addCallback(
                         cluster.trackRequest(
                                 "handoff", source, source.container().handOff()),
@@ -54,6 +55,11 @@ record ContainerMover(Simulation simulation, SimulatedCluster cluster, RandomCho
         simulation.schedule(choices.drawDuration(1000, 10_000), () -> finalHint.complete(hint));
         Futures.addListener(
                 finalHint, () -> cluster.openInstance(target, perturbHint(Futures.getCompleted(finalHint)), false));
+    }
+
+    private CompletableFuture<Void> startPrefetch(Instance source, Instance target) {
+        TakeoverHint hint = perturbHint(source.container().getStatus().hint());
+        return cluster.trackRequest("prefetch", target, target.container().prefetch(hint));
     }
 
     private Instance assignTarget(Instance source) {
