@@ -7,11 +7,13 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetric;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.buffer.UnpooledUnsafeDirectByteBuf;
+import io.netty.util.internal.CleanableDirectBuffer;
 import io.netty.util.internal.PlatformDependent;
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Takes direct buffers of fixed capacity, such as payloads, log chunks and GET responses, from one region of huge pages.
+ * Takes large or fixed-size direct buffers, such as payloads, log chunks and socket reads, from one region of huge pages.
  * Thread-safe.
  *
  * <p>Netty's pool frees a chunk as soon as it is empty and does not pool buffers above 4 MiB, so checkpoints and
@@ -22,6 +24,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * memory is returned to the operating system.
  */
 public final class RegionAllocator extends AbstractByteBufAllocator implements ByteBufAllocatorMetricProvider {
+    /** Netty's pool serves buffers of up to this size from a cache of the calling thread. */
+    private static final int MAX_CACHED_BYTES = 32 << 10;
+
     /** Trimming the C heap takes milliseconds, so it must gain at least this much. */
     private static final long MIN_TRIM_BYTES = 32 << 20;
 
@@ -45,7 +50,7 @@ public final class RegionAllocator extends AbstractByteBufAllocator implements B
     /**
      * Reserves {@code poolBytes} of address space until the process exits.
      *
-     * @param fallback one of Netty's allocators; it also allocates all growable and heap buffers
+     * @param fallback one of Netty's allocators; it also allocates small growable buffers and heap buffers
      */
     public RegionAllocator(long poolBytes, ByteBufAllocator fallback) {
         super(/* preferDirect= */ true);
@@ -88,11 +93,10 @@ public final class RegionAllocator extends AbstractByteBufAllocator implements B
 
     @Override
     protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
-        Range range = initialCapacity == maxCapacity && PlatformDependent.hasUnsafe()
-                ? region.allocateRange(initialCapacity)
-                : null;
+        boolean usesRegion = initialCapacity == maxCapacity || initialCapacity > MAX_CACHED_BYTES;
+        Range range = usesRegion && PlatformDependent.hasUnsafe() ? region.allocateRange(initialCapacity) : null;
         ByteBuf buffer = range != null
-                ? new RegionBuffer(range, initialCapacity).clear()
+                ? new RegionBuffer(range, initialCapacity, maxCapacity).clear()
                 : fallback.directBuffer(initialCapacity, maxCapacity);
         if (unsampledBytes.addAndGet(Math.max(initialCapacity, MIN_SAMPLE_WEIGHT_BYTES)) >= SAMPLE_INTERVAL_BYTES) {
             unsampledBytes.set(0);
@@ -117,15 +121,43 @@ public final class RegionAllocator extends AbstractByteBufAllocator implements B
     private final class RegionBuffer extends UnpooledUnsafeDirectByteBuf {
         private final Range range;
 
-        RegionBuffer(Range range, int capacity) {
-            super(RegionAllocator.this, region.sliceMemory(range, capacity), capacity);
+        RegionBuffer(Range range, int capacity, int maxCapacity) {
+            super(RegionAllocator.this, region.sliceMemory(range, capacity), maxCapacity);
             this.range = range;
+        }
+
+        /** Called when the buffer grows. Its first range stays allocated until it is released. */
+        @Override
+        protected CleanableDirectBuffer allocateDirectBuffer(int capacity) {
+            return new ReplacementMemory(directBuffer(capacity, capacity));
         }
 
         @Override
         protected void deallocate() {
             super.deallocate();
             region.freeRange(range);
+        }
+    }
+
+    private record ReplacementMemory(ByteBuf owner) implements CleanableDirectBuffer {
+        @Override
+        public ByteBuffer buffer() {
+            return owner.nioBuffer(0, owner.capacity());
+        }
+
+        @Override
+        public boolean hasMemoryAddress() {
+            return true;
+        }
+
+        @Override
+        public long memoryAddress() {
+            return owner.memoryAddress();
+        }
+
+        @Override
+        public void clean() {
+            owner.release();
         }
     }
 }

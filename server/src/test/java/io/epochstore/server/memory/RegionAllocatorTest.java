@@ -80,7 +80,21 @@ class RegionAllocatorTest {
     }
 
     @Test
-    void growableBufferUsesFallback() {
+    void largeBufferKeepsItsContentWhenItGrows() {
+        byte[] bytes = new byte[100_000];
+        new Random(1).nextBytes(bytes);
+        ByteBuf buffer = allocator.buffer(bytes.length);
+        assertThat(allocator.getUsedRegionBytes()).isGreaterThanOrEqualTo(bytes.length);
+
+        buffer.writeBytes(bytes).writeBytes(bytes).writeBytes(bytes);
+
+        ByteBuf expected = Unpooled.wrappedBuffer(bytes, bytes, bytes);
+        assertThat(buffer.nioBuffer()).isEqualTo(expected.nioBuffer());
+        new Allocation(buffer, expected).verifyAndRelease();
+    }
+
+    @Test
+    void smallGrowableBufferUsesFallback() {
         ByteBuf buffer = allocator.buffer(BUFFER_BYTES).writeZero(2 * BUFFER_BYTES);
         assertThat(allocator.getUsedRegionBytes()).isZero();
         buffer.release();
