@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstore.cli.bench.BenchCommand;
 import io.epochstore.cli.bench.DemoCommand;
+import io.epochstore.cli.bench.TrainCommand;
 import io.epochstore.cli.client.ClusterCommands;
 import io.epochstore.cli.client.ContainerCommands;
 import io.epochstore.cli.client.GcCommands;
@@ -31,6 +32,7 @@ public final class Main {
             FormatCommand.class,
             NodeCommand.class,
             ZooKeeperCommand.class,
+            TrainCommand.class,
             FsckCommand.class,
             InspectCommand.class,
             ExportCommand.class,
@@ -70,11 +72,6 @@ public final class Main {
     private static CommandLine createCommandLine(List<Class<?>> commands) {
         var commandLine = new CommandLine(new Main());
         commands.forEach(commandLine::addSubcommand);
-        // The launcher script implements this command.
-        commandLine
-                .getCommandSpec()
-                .usageMessage()
-                .footer("%nRun 'epochstore train' after an installation to create the JVM's AOT caches.");
         return commandLine
                 .setExecutionExceptionHandler(new ErrorReporter())
                 .setParameterExceptionHandler(new ErrorReporter())

@@ -32,6 +32,10 @@ final class RunDirectory implements AutoCloseable {
         passed = report.violationCount() == 0;
     }
 
+    void recordSuccess() {
+        passed = true;
+    }
+
     @Override
     public void close() throws IOException {
         if ((temporary && passed) || MoreFiles.listFiles(path).isEmpty()) {

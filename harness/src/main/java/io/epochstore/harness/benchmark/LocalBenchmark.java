@@ -85,13 +85,25 @@ public final class LocalBenchmark {
 
     /** Runs on an emulator that holds its objects in memory. Sets this JVM's AWS credentials to the emulator's. */
     public Report runOnEmulator() throws IOException, InterruptedException, ExecutionException {
+        return runOnCluster(configureEmulator(), this::verifyRun);
+    }
+
+    /** Runs the load and the settling without a report, and then lets one node exit normally. The others are killed. */
+    public void runTraining() throws IOException, InterruptedException, ExecutionException {
+        var _ = runOnCluster(configureEmulator(), (measurement, cluster, _, _) -> {
+            cluster.getNodes().getFirst().stop();
+            return measurement;
+        });
+    }
+
+    private StoreSpec configureEmulator() {
         System.setProperty("aws.accessKeyId", LocalCluster.EMULATOR_CREDENTIAL);
         System.setProperty("aws.secretAccessKey", LocalCluster.EMULATOR_CREDENTIAL);
         credentials.ifPresent(tls -> {
             System.setProperty("aws.sessionToken", tls.getEmulatorToken());
             tls.getTrustProperties().forEach(System::setProperty);
         });
-        return runOnCluster(new StoreSpec.Emulated(LatencyProfile.NONE.toString(), false, estimateStoredMb()));
+        return new StoreSpec.Emulated(LatencyProfile.NONE.toString(), false, estimateStoredMb());
     }
 
     /** Runs under a new, unique prefix in the buckets of {@code storeUri}, and deletes that prefix if the run passes. */
@@ -104,7 +116,7 @@ public final class LocalBenchmark {
                 .collect(joining(","));
         boolean deleted = false;
         try (BenchmarkStore store = new BenchmarkStore(runUri)) {
-            Report report = runOnCluster(new StoreSpec.External(runUri));
+            Report report = runOnCluster(new StoreSpec.External(runUri), this::verifyRun);
             deleted = report.violationCount() == 0 && store.deleteAllObjects() == 0;
             return report;
         } finally {
@@ -125,7 +137,8 @@ public final class LocalBenchmark {
         return (long) Math.min(workload.rateMBps() * retainedSeconds * STORED_PER_RETAINED_BYTE, freeMb / 2);
     }
 
-    private Report runOnCluster(StoreSpec storeSpec) throws IOException, InterruptedException, ExecutionException {
+    private <T> T runOnCluster(StoreSpec storeSpec, FinalStep<T> finalStep)
+            throws IOException, InterruptedException, ExecutionException {
         listener.onPhase(Phase.START_CLUSTER);
         boolean partitionable =
                 !workload.findFaults(FaultType.ISOLATE_FROM_PEERS).isEmpty();
@@ -140,8 +153,7 @@ public final class LocalBenchmark {
             cluster.startNodes();
             Measurement measurement = runLoad(cluster, store, emulators, history);
             JsonFiles.writeValue(directory.resolve("cluster-result.json"), measurement.cluster());
-            Report report = verifyRun(measurement, cluster, store, history);
-            return nodeOptions.isEmpty() ? report : report.withField("nodeOptions", String.join(" ", nodeOptions));
+            return finalStep.run(measurement, cluster, store, history);
         }
     }
 
@@ -201,7 +213,14 @@ public final class LocalBenchmark {
         for (String exit : cluster.describeUnexpectedExits()) {
             measurement.trace().violations().add(ViolationKind.UNEXPECTED_EXIT, "%s", exit);
         }
-        return ReportMerger.mergeResults(measurement.cluster(), List.of(check.computeResult()));
+        Report report = ReportMerger.mergeResults(measurement.cluster(), List.of(check.computeResult()));
+        return nodeOptions.isEmpty() ? report : report.withField("nodeOptions", String.join(" ", nodeOptions));
+    }
+
+    /** What follows the settling, while the cluster still runs. */
+    private interface FinalStep<T> {
+        T run(Measurement measurement, LocalCluster cluster, BenchmarkStore store, Optional<History> history)
+                throws InterruptedException, ExecutionException;
     }
 
     private record Measurement(ClusterResult cluster, ShardTrace trace) {}
