@@ -85,7 +85,13 @@ final class NodeCall<Q, R> {
         if (!ended) {
             ended = true;
             call.cancel("cancelled by the client", null);
+            discardResponses();
         }
+    }
+
+    /** A cancellation has no effect once the connection has closed. gRPC then frees only the responses that it delivers. */
+    private void discardResponses() {
+        call.request(Integer.MAX_VALUE);
     }
 
     /** Receives the events of a call. */
