@@ -36,10 +36,12 @@ class NodeCallTest {
                     .disableRetry()
                     .build();
             var loop = new EventLoop();
-            var call = new NodeCall<>(loop, node.getAddress(), createObservedCall(channel), new Metadata(), new Recorder());
+            var call = new NodeCall<>(
+                    loop, node.getAddress(), createObservedCall(channel), new Metadata(), new Recorder());
             call.sendLast(ReadRequest.getDefaultInstance());
             node.reads.take().complete(ReadResponse.newBuilder().setOffset(1).build());
-            assertThat(channel.shutdown().awaitTermination(30, TimeUnit.SECONDS)).isTrue();
+            assertThat(channel.shutdown().awaitTermination(30, TimeUnit.SECONDS))
+                    .isTrue();
 
             loop.execute(call::cancel);
 
@@ -49,7 +51,8 @@ class NodeCallTest {
     }
 
     private ClientCall<ReadRequest, ReadResponse> createObservedCall(ManagedChannel channel) {
-        return new SimpleForwardingClientCall<>(channel.newCall(SegmentServiceGrpc.getReadMethod(), CallOptions.DEFAULT)) {
+        return new SimpleForwardingClientCall<>(
+                channel.newCall(SegmentServiceGrpc.getReadMethod(), CallOptions.DEFAULT)) {
             @Override
             public void start(Listener<ReadResponse> listener, Metadata headers) {
                 super.start(

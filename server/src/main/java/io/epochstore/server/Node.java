@@ -219,6 +219,7 @@ public final class Node implements AutoCloseable {
             Heartbeat heartbeat = Heartbeat.newBuilder()
                     .setIncarnation(self.getIncarnation())
                     .setStoreHealth(store.getHealth())
+                    .setMaxAppendLatencyMillis(host.getMetrics().getRecentMaxAppendMillis())
                     .addAllContainers(host.sampleContainers())
                     .build();
             peers.publishHeartbeat(heartbeat);

@@ -2,6 +2,7 @@ package io.epochstore.server.cluster;
 
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
+import com.google.common.collect.Maps;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Heartbeat;
@@ -9,6 +10,7 @@ import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.placement.Availability;
 import io.epochstore.server.placement.ContainerPlacement;
+import io.epochstore.server.placement.MemberHistory;
 import io.epochstore.server.placement.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +34,8 @@ final class Controller {
     private final long selfIncarnation;
     private final MembershipPolicy membership;
     private final RestartHistory restarts = new RestartHistory();
+    private final LoadPenalties penalties = new LoadPenalties();
+    private final ContainerLoads loads = new ContainerLoads();
     private final ContainerTimers slowHandoffThresholds = new ContainerTimers(Duration.ofSeconds(3));
     private final ContainerTimers handoffTimeouts = new ContainerTimers(Duration.ofSeconds(20));
     private final ContainerTimers moveCooldowns = new ContainerTimers(Duration.ofSeconds(20));
@@ -78,7 +82,7 @@ final class Controller {
         if (isColdStartPending(view, liveMembers.keySet(), nowNanos)) {
             balancingDelay.restart(nowNanos);
         } else {
-            placeContainers(next, liveMembers, nowNanos);
+            placeContainers(next, liveMembers, peers, nowNanos);
         }
         refreshChangedEntries(view, next);
         return Optional.of(next.build()).filter(planned -> !planned.equals(view.assignment()));
@@ -202,26 +206,20 @@ final class Controller {
         return coldStartTimeout.isRunning(nowNanos);
     }
 
-    private void placeContainers(Assignment.Builder next, Map<Long, Availability> liveMembers, long nowNanos) {
-        boolean balancing = !balancingDelay.isRunning(nowNanos) && !slowHandoffBackoff.isRunning(nowNanos);
-        List<ContainerPlacement> current = new ArrayList<>();
-        for (ContainerEntry.Builder entry : next.getContainersBuilderList()) {
-            int containerId = current.size();
-            HostedContainer report = latestReports.get(containerId);
-            long load = report == null ? entry.getLoadBytesPerSecond() : report.getLoadBytesPerSecond();
-            boolean movable = balancing
-                    && entry.getServing()
-                    && !entry.getPinned()
-                    && !moveCooldowns.isRunning(containerId, nowNanos);
-            current.add(new ContainerPlacement(
-                    containerId,
-                    entry.getOwner(),
-                    entry.getTarget(),
-                    (double) (BASE_LOAD_BYTES_PER_SECOND + load),
-                    movable));
-        }
-        for (ContainerPlacement placement :
-                Placement.planPlacement(current, liveMembers, member -> restarts.getUptime(member, nowNanos))) {
+    private void placeContainers(
+            Assignment.Builder next,
+            Map<Long, Availability> liveMembers,
+            LongFunction<PeerHealth> peers,
+            long nowNanos) {
+        List<ContainerPlacement> current = createPlacements(next, peers, nowNanos);
+        penalties.updatePenalties(
+                Maps.toMap(liveMembers.keySet(), member -> peers.apply(member).getLoadBytesPerSecond()),
+                peers,
+                nowNanos);
+        for (ContainerPlacement placement : Placement.planPlacement(
+                current,
+                liveMembers,
+                member -> new MemberHistory(restarts.getUptime(member, nowNanos), penalties.getRatio(member)))) {
             ContainerEntry.Builder entry = next.getContainersBuilder(placement.containerId());
             if (placement.owner() != entry.getOwner()) {
                 setOwner(entry, placement.owner());
@@ -230,6 +228,29 @@ final class Controller {
                 entry.setTarget(placement.target()).setPinned(false);
             }
         }
+    }
+
+    private List<ContainerPlacement> createPlacements(
+            Assignment.Builder next, LongFunction<PeerHealth> peers, long nowNanos) {
+        boolean balancing = !balancingDelay.isRunning(nowNanos) && !slowHandoffBackoff.isRunning(nowNanos);
+        List<ContainerPlacement> placements = new ArrayList<>();
+        for (ContainerEntry.Builder entry : next.getContainersBuilderList()) {
+            int containerId = placements.size();
+            HostedContainer report = latestReports.get(containerId);
+            var measured = new ContainerLoads.Sample(
+                    entry.getOwner(),
+                    peers.apply(entry.getOwner()).isCongested(),
+                    report == null ? entry.getLoadBytesPerSecond() : report.getLoadBytesPerSecond());
+            long load = BASE_LOAD_BYTES_PER_SECOND + loads.estimateLoad(containerId, measured, nowNanos);
+            boolean movable = balancing
+                    && entry.getServing()
+                    && !entry.getPinned()
+                    && !moveCooldowns.isRunning(containerId, nowNanos)
+                    && !loads.isCatchingUp(containerId, nowNanos);
+            placements.add(
+                    new ContainerPlacement(containerId, entry.getOwner(), entry.getTarget(), (double) load, movable));
+        }
+        return placements;
     }
 
     /** Replaces the owner without a handoff. The raised epoch makes the new route supersede the old one. */

@@ -90,7 +90,7 @@ final class FailureDetector {
 
     /** Returns {@code heartbeat} without the counters that differ in every heartbeat of a busy member. */
     private static Heartbeat clearCounters(Heartbeat heartbeat) {
-        Heartbeat.Builder states = heartbeat.toBuilder();
+        Heartbeat.Builder states = heartbeat.toBuilder().clearMaxAppendLatencyMillis();
         for (HostedContainer.Builder container : states.getContainersBuilderList()) {
             container
                     .clearLoadBytesPerSecond()

@@ -80,6 +80,8 @@ final class MembershipPolicy {
                 && controller == observedController
                 && !electionGracePeriod.isRunning(nowNanos)
                 && silences.isConfirmed(controller, nowNanos)
+                // The silence is more likely due to a congested member's own link.
+                && (!peers.apply(selfIncarnation).isCongested() || silences.hasOutlastedDelay(controller, nowNanos))
                 && !Connectivity.measure(assignment.getMembersList(), peers).observerInMinority();
     }
 
@@ -204,7 +206,7 @@ final class MembershipPolicy {
                 || health.hasStoreHealth(StoreHealth.UNREACHABLE)) {
             return Availability.DEGRADED;
         }
-        return health.hasStoreHealth(StoreHealth.SUSPECT) ? Availability.CONGESTED : Availability.ACCEPTING;
+        return health.isCongested() ? Availability.CONGESTED : Availability.ACCEPTING;
     }
 
     /**

@@ -77,7 +77,10 @@ final class SuspicionHistory {
 
     /** Returns whether a current suspicion of {@code member} justifies a failover. */
     boolean isConfirmed(long member, long nowNanos) {
-        return !isDamped(nowNanos)
-                || nowNanos - startNanosByMember.getOrDefault(member, nowNanos) >= DAMPED_DELAY.toNanos();
+        return !isDamped(nowNanos) || hasOutlastedDelay(member, nowNanos);
+    }
+
+    boolean hasOutlastedDelay(long member, long nowNanos) {
+        return nowNanos - startNanosByMember.getOrDefault(member, nowNanos) >= DAMPED_DELAY.toNanos();
     }
 }

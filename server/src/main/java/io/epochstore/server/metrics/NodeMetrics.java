@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import io.epochstore.core.api.ContainerStatus.TakeoverCost;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.distribution.TimeWindowMax;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Map;
@@ -16,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 /** The latencies and errors of a node's requests and takeovers. Thread-safe. */
 public final class NodeMetrics {
     private final Timer appends;
+    private final TimeWindowMax recentMaxAppend = new TimeWindowMax(Clock.SYSTEM, 1_000, 3);
     private final Timer reads;
     private final Timer plannedTakeovers;
     private final Timer unplannedTakeovers;
@@ -56,7 +59,14 @@ public final class NodeMetrics {
 
     /** Records the appends of one request to one container, which arrived at {@code startNanos}. */
     public void recordAppendBatch(long startNanos) {
-        appends.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        long latencyNanos = System.nanoTime() - startNanos;
+        appends.record(latencyNanos, TimeUnit.NANOSECONDS);
+        recentMaxAppend.record((double) latencyNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns the latency of the slowest append that completed in the last two to three seconds, or 0. */
+    public long getRecentMaxAppendMillis() {
+        return (long) recentMaxAppend.poll(TimeUnit.MILLISECONDS);
     }
 
     /** Records the first bytes of a range read that began at {@code startNanos}. */

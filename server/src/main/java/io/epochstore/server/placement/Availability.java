@@ -4,7 +4,7 @@ package io.epochstore.server.placement;
 public enum Availability {
     /** Keeps its containers and receives more. */
     ACCEPTING,
-    /** Its store requests are slow. Balancing only relieves it, and failover and drain prefer other members. */
+    /** Its appends or store requests are slow. Balancing only relieves it, and failover and drain prefer other members. */
     CONGESTED,
     /** Keeps its containers, is not balanced, and receives more only if no member is accepting or congested. */
     DEGRADED,

@@ -45,8 +45,10 @@ final class LoadBalancer {
     /** Creates a balancer of {@code members}, of which at least one is not congested. */
     LoadBalancer(Collection<MemberLoad> members) {
         this.members = new ArrayList<>(members);
-        this.meanLoad =
-                members.stream().mapToDouble(MemberLoad::getLoad).average().orElseThrow();
+        this.meanLoad = members.stream()
+                .mapToDouble(MemberLoad::getMeasuredLoad)
+                .average()
+                .orElseThrow();
     }
 
     /** Returns the containers to move, with their targets. Terminates because a container moves at most once. */
@@ -92,7 +94,7 @@ final class LoadBalancer {
     private double computeMeanLoadWithoutHotMembers() {
         return members.stream()
                 .filter(member -> !hasHotContainer(member))
-                .mapToDouble(MemberLoad::getLoad)
+                .mapToDouble(MemberLoad::getMeasuredLoad)
                 .average()
                 .orElse(0);
     }

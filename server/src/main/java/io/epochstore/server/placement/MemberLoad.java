@@ -18,6 +18,7 @@ final class MemberLoad {
     private final boolean congested;
     private final NavigableSet<ContainerPlacement> containers = new TreeSet<>(BY_DESCENDING_CONTAINER_LOAD);
     private double load;
+    private double penalty;
     private int incomingHandoffCount;
 
     MemberLoad(long member, boolean congested) {
@@ -33,8 +34,17 @@ final class MemberLoad {
         return member;
     }
 
+    /** Returns the load by which members are compared, which includes the penalty of a slow one. */
     double getLoad() {
+        return load + penalty;
+    }
+
+    double getMeasuredLoad() {
         return load;
+    }
+
+    void addPenalty(double penaltyLoad) {
+        penalty += penaltyLoad;
     }
 
     int getContainerCount() {

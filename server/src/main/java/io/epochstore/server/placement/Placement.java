@@ -17,16 +17,21 @@ public final class Placement {
     /** Bounds the concurrent prefetches of one member, so that they do not lengthen each other's stall. */
     static final int MAX_INCOMING_HANDOFFS = 8;
 
+    /** A share of the mean load. Small, so that containers do not converge on the few members that are not congested. */
+    private static final double CONGESTION_PENALTY_RATIO = 0.25;
+
     private final List<ContainerPlacement> containers = new ArrayList<>();
     private final Map<Long, Availability> liveMembers;
     private final Map<Long, MemberLoad> destinations = new TreeMap<>();
-    private final LongFunction<Uptime> uptimes;
+    private final LongFunction<MemberHistory> histories;
     private final double meanLoad;
 
     private Placement(
-            List<ContainerPlacement> current, Map<Long, Availability> liveMembers, LongFunction<Uptime> uptimes) {
+            List<ContainerPlacement> current,
+            Map<Long, Availability> liveMembers,
+            LongFunction<MemberHistory> histories) {
         this.liveMembers = liveMembers;
-        this.uptimes = uptimes;
+        this.histories = histories;
         boolean onlyDegraded = !liveMembers.containsValue(Availability.ACCEPTING)
                 && !liveMembers.containsValue(Availability.CONGESTED);
         liveMembers.forEach((member, availability) -> {
@@ -35,6 +40,8 @@ public final class Placement {
             }
         });
         this.meanLoad = current.stream().mapToDouble(ContainerPlacement::load).sum() / Math.max(1, destinations.size());
+        destinations.forEach(
+                (member, load) -> load.addPenalty(histories.apply(member).loadPenaltyRatio() * meanLoad));
         for (ContainerPlacement container : current) {
             int index = containers.size();
             checkArgument(
@@ -56,8 +63,10 @@ public final class Placement {
      * @param liveMembers every member that is not failed
      */
     public static List<ContainerPlacement> planPlacement(
-            List<ContainerPlacement> current, Map<Long, Availability> liveMembers, LongFunction<Uptime> uptimes) {
-        var placement = new Placement(current, liveMembers, uptimes);
+            List<ContainerPlacement> current,
+            Map<Long, Availability> liveMembers,
+            LongFunction<MemberHistory> histories) {
+        var placement = new Placement(current, liveMembers, histories);
         if (!placement.destinations.isEmpty()) {
             boolean assigned = placement.assignUnownedContainers();
             placement.drainMembers();
@@ -98,13 +107,13 @@ public final class Placement {
      * each of its stalls affects many appends, so the member's uptime counts first.
      */
     private MemberLoad selectDestination(ContainerPlacement container) {
-        // A finite penalty keeps the containers from converging on the few members that are not congested.
-        Comparator<MemberLoad> byLoad =
-                Comparator.comparingDouble(member -> member.getLoad() + (member.isCongested() ? meanLoad : 0));
+        Comparator<MemberLoad> byLoad = Comparator.comparingDouble(
+                member -> member.getLoad() + (member.isCongested() ? CONGESTION_PENALTY_RATIO * meanLoad : 0));
         if (container.load() <= meanLoad) {
             return Collections.min(destinations.values(), byLoad);
         }
-        Comparator<MemberLoad> byUptime = Comparator.comparing(member -> uptimes.apply(member.getMember()));
+        Comparator<MemberLoad> byUptime = Comparator.comparing(
+                member -> histories.apply(member.getMember()).uptime());
         return destinations.values().stream()
                 .filter(member -> !member.isCongested() && member.getMaxContainerLoad() <= meanLoad)
                 .min(byUptime.thenComparing(byLoad))

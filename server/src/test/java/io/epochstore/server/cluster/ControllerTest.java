@@ -26,8 +26,10 @@ class ControllerTest {
     private final Map<Long, Member> registrations = new HashMap<>();
     private final Map<Long, StoreHealth> storeHealths = new HashMap<>();
     private final Map<Long, PeerHealth.Missing> failures = new HashMap<>();
+    private final Map<Integer, Long> loadsByContainer = new HashMap<>();
     private Assignment assignment = ClusterView.createEmpty(CONTAINER_COUNT).assignment();
     private HostedContainer.State targetState = HostedContainer.State.SERVING;
+    private long slowMember;
     private long nowNanos;
 
     enum Stall {
@@ -183,6 +185,63 @@ class ControllerTest {
 
         failures.put(2L, PeerHealth.Missing.SILENT);
         assertThat(mayClaimWithinSeconds(10)).isFalse();
+    }
+
+    @Test
+    void congestedMemberThatCompletesItsShareKeepsItsContainers() {
+        storeHealths.put(2L, StoreHealth.SUSPECT);
+        assertNothingMoves();
+    }
+
+    @Test
+    void slowMemberIsRelievedAndLaterLoadedAgain() {
+        slowMember = 2;
+        runForSeconds(30);
+        assertThat(countContainers(2)).isZero();
+
+        slowMember = 0;
+        assertNothingMoves();
+        runForSeconds(900);
+        assertThat(countContainers(2)).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void overloadedClusterUsesRelievedMemberAgain() {
+        slowMember = 2;
+        runForSeconds(30);
+
+        slowMember = 0;
+        storeHealths.putAll(Map.of(1L, StoreHealth.SUSPECT, 3L, StoreHealth.SUSPECT));
+        runForSeconds(60);
+        assertThat(countContainers(2)).isGreaterThanOrEqualTo(3);
+
+        storeHealths.put(2L, StoreHealth.SUSPECT);
+        assertNothingMoves();
+    }
+
+    @Test
+    void catchUpAfterCongestionMovesNothingUnlessItsRatePersists() {
+        runForSeconds(15);
+        Assignment before = assignment;
+        storeHealths.put(2L, StoreHealth.SUSPECT);
+        runStep();
+        storeHealths.putAll(Map.of(1L, StoreHealth.VERIFIED, 2L, StoreHealth.UNREACHABLE));
+        runForSeconds(1);
+
+        loadsByContainer.put(ClusterView.findChangedContainers(before, assignment)[0], 100_000_000L);
+        assertNothingMoves();
+        runForSeconds(20);
+        assertThat(List.of(countContainers(1), countContainers(3))).contains(1L);
+    }
+
+    @Test
+    void congestedMemberReplacesSilentControllerOnlyAfterDelay() {
+        controller = new Controller(3);
+        failures.put(1L, PeerHealth.Missing.SILENT);
+        storeHealths.put(3L, StoreHealth.SUSPECT);
+
+        assertThat(mayClaimWithinSeconds(14)).isFalse();
+        assertThat(mayClaimWithinSeconds(1)).isTrue();
     }
 
     @Test
@@ -346,8 +405,9 @@ class ControllerTest {
         if (member == 0 || failures.containsKey(member)) {
             return failures.getOrDefault(member, PeerHealth.Missing.UNKNOWN);
         }
-        Heartbeat.Builder heartbeat =
-                Heartbeat.newBuilder().setStoreHealth(storeHealths.getOrDefault(member, StoreHealth.REACHABLE));
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                .setStoreHealth(storeHealths.getOrDefault(member, StoreHealth.REACHABLE))
+                .setMaxAppendLatencyMillis(member == slowMember ? 5_000 : 200);
         for (int containerId = 0; containerId < CONTAINER_COUNT; containerId++) {
             ContainerEntry entry = assignment.getContainers(containerId);
             boolean isTarget = entry.getTarget() == member;
@@ -356,6 +416,8 @@ class ControllerTest {
                         .addContainersBuilder()
                         .setContainerId(containerId)
                         .setState(isTarget ? targetState : HostedContainer.State.SERVING)
+                        .setLoadBytesPerSecond(
+                                loadsByContainer.getOrDefault(containerId, member == slowMember ? 1_000L : 2_000L))
                         .getPositionBuilder()
                         .setEpoch(isTarget ? entry.getEpoch() + 1 : Math.max(1, entry.getEpoch()))
                         .setLogOffset(nowNanos);

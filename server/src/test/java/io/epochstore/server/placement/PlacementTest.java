@@ -75,7 +75,7 @@ class PlacementTest {
         cluster.members.remove(7L);
 
         for (ContainerPlacement after :
-                Placement.planPlacement(cluster.containers, cluster.members, _ -> Uptime.WARM)) {
+                Placement.planPlacement(cluster.containers, cluster.members, _ -> new MemberHistory(Uptime.WARM, 0))) {
             ContainerPlacement before = cluster.containers.get(after.containerId());
             assertThat(cluster.members).containsKey(after.owner());
             assertThat(after.equals(before)).isEqualTo(before.owner() != 7);
@@ -148,7 +148,9 @@ class PlacementTest {
         List<ContainerPlacement> moving = List.of(new ContainerPlacement(0, 1, 3, 1, true));
 
         assertThat(Placement.planPlacement(
-                        moving, Map.of(2L, Availability.ACCEPTING, 3L, Availability.ACCEPTING), _ -> Uptime.WARM))
+                        moving,
+                        Map.of(2L, Availability.ACCEPTING, 3L, Availability.ACCEPTING),
+                        _ -> new MemberHistory(Uptime.WARM, 0)))
                 .containsExactly(new ContainerPlacement(0, 3, NO_MEMBER, 1, true));
     }
 
@@ -195,7 +197,7 @@ class PlacementTest {
             int moveCount = 0;
             for (int round = 0; round < MAX_ROUNDS; round++) {
                 List<ContainerPlacement> next = Placement.planPlacement(
-                        containers, members, member -> uptimes.getOrDefault(member, Uptime.WARM));
+                        containers, members, member -> new MemberHistory(uptimes.getOrDefault(member, Uptime.WARM), 0));
                 if (next.equals(containers)) {
                     return moveCount;
                 }
