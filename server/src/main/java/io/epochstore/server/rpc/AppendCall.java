@@ -1,17 +1,10 @@
 package io.epochstore.server.rpc;
 
-import static io.epochstore.protocol.Routing.getContainerOfSegment;
-
-import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.Outcome;
-import io.epochstore.core.api.WriterKey;
 import io.epochstore.protocol.ProtocolLimits;
-import io.epochstore.protocol.v1.AppendHeader;
-import io.epochstore.protocol.v1.AppendReply;
-import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.runtime.Futures;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -24,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
+import java.util.function.IntConsumer;
 
 /**
  * One {@code Append} stream. It reads the next request only while the node's append budget is available and the client
@@ -36,13 +29,13 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
     private final ByteBufAllocator allocator;
     private final PausedStreams pausedStreams;
     private final Executor flushExecutor;
-    private final ResponseStream<AppendResponse> responses;
+    private final ResponseStream<EncodedReplies> responses;
 
     /** Reused while it is pending, so that a stream that is resumed early adds no waiter. Confined to {@link #onNext}. */
     private CompletableFuture<?> readCondition = CompletableFuture.allOf();
 
     // Guarded by this.
-    private final List<AppendReply> unsentReplies = new ArrayList<>();
+    private EncodedReplies unsentReplies = new EncodedReplies();
     private long unansweredCount;
     private boolean halfClosed;
 
@@ -53,7 +46,7 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
             ByteBufAllocator allocator,
             PausedStreams pausedStreams,
             Executor flushExecutor,
-            StreamObserver<AppendResponse> observer) {
+            StreamObserver<EncodedReplies> observer) {
         this.router = router;
         this.appendBudget = appendBudget;
         this.allocator = allocator;
@@ -122,15 +115,14 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
     }
 
     /** Also adds the runs' sizes to their {@code batches}. */
-    private static List<Run> splitIntoRuns(List<AppendHeader> headers, IntObjectMap<ContainerBatch> batches) {
+    private static List<Run> splitIntoRuns(List<ReceivedHeader> headers, IntObjectMap<ContainerBatch> batches) {
         List<Run> runs = new ArrayList<>();
         for (int index = 0; index < headers.size(); ) {
             int startIndex = index;
-            int containerId = getContainerOfSegment(headers.get(index).getSegmentId());
+            int containerId = headers.get(index).getContainerId();
             int payloadBytes = 0;
-            while (index < headers.size()
-                    && getContainerOfSegment(headers.get(index).getSegmentId()) == containerId) {
-                payloadBytes += headers.get(index++).getLength();
+            while (index < headers.size() && headers.get(index).getContainerId() == containerId) {
+                payloadBytes += headers.get(index++).length();
             }
             ContainerBatch batch = batches.computeIfAbsent(containerId, ContainerBatch::new);
             batch.payloadBytes += payloadBytes;
@@ -149,46 +141,48 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
                 container -> container.append(batch.appends, batch.payloads.retain()::release),
                 outcomes -> {
                     router.getMetrics().recordAppendBatch(startNanos);
-                    addReplies(requestIds, index -> toReply(containerId, outcomes.get(index)));
+                    addReplies(
+                            requestIds.length(),
+                            index -> encodeOutcome(containerId, requestIds.get(index), outcomes.get(index)));
                 },
-                error -> addReplies(requestIds, _ -> AppendReply.newBuilder().setError(error)));
+                error -> addReplies(
+                        requestIds.length(), index -> unsentReplies.addFailure(requestIds.get(index), error)));
     }
 
-    private AppendReply.Builder toReply(int containerId, Outcome<Long> outcome) {
-        AppendReply.Builder reply = AppendReply.newBuilder();
-        return switch (outcome) {
-            case Outcome.Success(Long offset) -> reply.setOffset(offset);
+    private void encodeOutcome(int containerId, long requestId, Outcome<Long> outcome) {
+        switch (outcome) {
+            case Outcome.Success(Long offset) -> unsentReplies.addSuccess(requestId, offset);
             case Outcome.Failure<Long> failure ->
-                reply.setError(router.toError(containerId, failure.code(), failure.message(), failure.offset()));
-        };
+                unsentReplies.addFailure(
+                        requestId, router.toError(containerId, failure.code(), failure.message(), failure.offset()));
+        }
     }
 
-    private synchronized void addReplies(ImmutableLongArray requestIds, IntFunction<AppendReply.Builder> replyAtIndex) {
-        if (unsentReplies.isEmpty()) {
+    private synchronized void addReplies(int replyCount, IntConsumer encodeReply) {
+        if (unsentReplies.getReplyCount() == 0) {
             flushExecutor.execute(this::flushReplies);
         }
-        for (int index = 0; index < requestIds.length(); index++) {
-            unsentReplies.add(replyAtIndex
-                    .apply(index)
-                    .setRequestId(requestIds.get(index))
-                    .build());
+        if (unsentReplies.getReplyCount() + replyCount > ProtocolLimits.MAX_BATCH_ITEMS) {
+            flushReplies();
+        }
+        for (int index = 0; index < replyCount; index++) {
+            encodeReply.accept(index);
         }
     }
 
     private synchronized void flushReplies() {
-        for (List<AppendReply> replies : Lists.partition(unsentReplies, ProtocolLimits.MAX_BATCH_ITEMS)) {
-            responses.sendResponse(
-                    AppendResponse.newBuilder().addAllReplies(replies).build());
+        if (unsentReplies.getReplyCount() > 0) {
+            responses.sendResponse(unsentReplies);
+            unansweredCount -= unsentReplies.getReplyCount();
+            unsentReplies = new EncodedReplies();
         }
-        unansweredCount -= unsentReplies.size();
-        unsentReplies.clear();
         if (halfClosed && unansweredCount == 0) {
             responses.finishCall(Status.OK);
         }
     }
 
     /** Consecutive appends to one container, whose payloads are copied together. */
-    private record Run(ContainerBatch batch, List<AppendHeader> headers, int payloadBytes) {}
+    private record Run(ContainerBatch batch, List<ReceivedHeader> headers, int payloadBytes) {}
 
     /** The appends of one request to one container. */
     private static final class ContainerBatch {
@@ -205,28 +199,11 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
         void readRun(Run run, ReceivedAppends request) {
             int payloadIndex = payloads.writerIndex();
             request.readPayload(payloads, run.payloadBytes);
-            for (AppendHeader header : run.headers) {
-                requestIds.add(header.getRequestId());
-                appends.add(new Append(
-                        new WriterKey(header.getSegmentId(), header.getWriterIdHigh(), header.getWriterIdLow()),
-                        header.getGeneration(),
-                        header.getSequence(),
-                        header.getAcknowledgedSequence(),
-                        toExpectedOffset(header),
-                        header.getCrc32C(),
-                        payloads,
-                        payloadIndex,
-                        header.getLength()));
-                payloadIndex += header.getLength();
+            for (ReceivedHeader header : run.headers) {
+                requestIds.add(header.requestId());
+                appends.add(header.toAppend(payloads, payloadIndex));
+                payloadIndex += header.length();
             }
-        }
-
-        /** A negative offset from the client must be refused, and not be mistaken for {@link Append#ANY_OFFSET}. */
-        private static long toExpectedOffset(AppendHeader header) {
-            if (!header.hasExpectedOffset()) {
-                return Append.ANY_OFFSET;
-            }
-            return header.getExpectedOffset() == Append.ANY_OFFSET ? Long.MIN_VALUE : header.getExpectedOffset();
         }
     }
 }

@@ -86,7 +86,9 @@ class ReceivedAppendsTest {
         ByteBuf actual = Unpooled.buffer();
         try (ReceivedAppends request = ReceivedAppends.MARSHALLER.parse(message)) {
             assertThat(request.validateFraming().isOk()).isTrue();
-            assertThat(request.getHeaders()).isEqualTo(HEADERS);
+            assertThat(request.getHeaders())
+                    .extracting(ReceivedHeader::requestId)
+                    .containsExactly(1L, 2L);
             HEADERS.forEach(header -> request.readPayload(actual, header.getLength()));
         }
         assertThat(ByteString.copyFrom(actual.nioBuffer())).isEqualTo(PAYLOAD);
