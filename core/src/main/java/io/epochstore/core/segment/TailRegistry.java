@@ -113,10 +113,17 @@ public final class TailRegistry {
         if (subscriptionsBySegment.isEmpty()) {
             return;
         }
-        for (SegmentOperations section : chunk.getHeader().segments()) {
-            Set<TailSubscription> subscriptions = subscriptionsBySegment.get(section.segmentId());
-            if (subscriptions != null) {
-                List.copyOf(subscriptions).forEach(subscription -> pushSection(subscription, chunk, section));
+        // Only a control operation ends a subscription, and so changes the set during the iteration.
+        boolean mayEndSubscriptions = !chunk.getHeader().getControlOperations().isEmpty();
+        try (LogChunk content = chunk.retainContent().orElseThrow()) {
+            for (SegmentOperations section : content.header().segments()) {
+                Set<TailSubscription> subscriptions = subscriptionsBySegment.get(section.segmentId());
+                if (subscriptions != null) {
+                    for (TailSubscription subscription :
+                            mayEndSubscriptions ? List.copyOf(subscriptions) : subscriptions) {
+                        pushSection(subscription, content, section);
+                    }
+                }
             }
         }
         flushEvents();
@@ -131,7 +138,7 @@ public final class TailRegistry {
         flushEvents();
     }
 
-    private void pushSection(TailSubscription subscription, LiveChunk chunk, SegmentOperations section) {
+    private void pushSection(TailSubscription subscription, LogChunk content, SegmentOperations section) {
         if (subscription.state != State.LIVE) {
             return;
         }
@@ -141,10 +148,8 @@ public final class TailRegistry {
                 subscription.state = State.PAUSED;
                 return;
             }
-            try (LogChunk content = chunk.retainContent().orElseThrow()) {
-                deliverBytes(subscription, content.bytes().retainedSlice(section.getPosition(offset), (int)
-                        (section.getEndOffset() - offset)));
-            }
+            int length = (int) (section.getEndOffset() - offset);
+            deliverBytes(subscription, content.bytes().retainedSlice(section.getPosition(offset), length));
         }
         // A seal or deletion follows the section's last append.
         List<LogOperation> controls = section.getControlOperations();
@@ -256,9 +261,11 @@ public final class TailRegistry {
             subscription.state = State.LIVE;
             for (LiveChunk chunk : missed) {
                 flushEvents();
-                chunk.getHeader()
-                        .findSegment(subscription.segmentId)
-                        .ifPresent(section -> pushSection(subscription, chunk, section));
+                try (LogChunk content = chunk.retainContent().orElseThrow()) {
+                    content.header()
+                            .findSegment(subscription.segmentId)
+                            .ifPresent(section -> pushSection(subscription, content, section));
+                }
             }
         }
     }
