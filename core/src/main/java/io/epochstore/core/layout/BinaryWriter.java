@@ -111,11 +111,6 @@ public final class BinaryWriter {
         return size;
     }
 
-    /** Writes part of the bytes written so far to {@code target}. */
-    public void copyRange(int offset, int length, BinaryWriter target) {
-        target.writeRawBytes(array, offset, length);
-    }
-
     public byte[] toByteArray() {
         return Arrays.copyOf(array, size);
     }

@@ -2,7 +2,6 @@ package io.epochstore.core.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.core.layout.BinaryWriter;
 import io.epochstore.core.layout.Envelope;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.log.LogOperation.AppendData;
@@ -13,28 +12,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
-/**
- * Collects the operations of one group commit. Not thread-safe. The caller bounds its size.
- *
- * <p>An operation is encoded when it is added, while it is still in the processor's cache.
- */
+/** Collects the operations of one group commit. Not thread-safe. The caller bounds its size. */
 public final class LogBatch {
-    /** An operation, as its ranges of {@code encodedOperations} and of {@code payloads}. */
-    private record Entry(
-            long segmentId,
-            int encodedIndex,
-            int encodedLength,
-            ByteBuf payloads,
-            int payloadIndex,
-            int payloadLength) {}
+    private record Entry(LogOperation operation, ByteBuf payloads, int payloadIndex, int payloadLength) {}
 
     private final List<Entry> entries = new ArrayList<>();
-    private final BinaryWriter encodedOperations = new BinaryWriter();
 
     /** Adds an operation that has no payload. */
     public void add(LogOperation operation) {
         checkArgument(!(operation instanceof AppendData), "%s needs a payload", operation);
-        addEntry(operation, Unpooled.EMPTY_BUFFER, 0, 0);
+        entries.add(new Entry(operation, Unpooled.EMPTY_BUFFER, 0, 0));
     }
 
     /**
@@ -44,15 +31,7 @@ public final class LogBatch {
      * @param payloadIndex the index in {@code payloads} of the append's bytes, whose checksum the caller has verified
      */
     public void addAppend(AppendData append, ByteBuf payloads, int payloadIndex) {
-        addEntry(append, payloads, payloadIndex, append.length());
-    }
-
-    private void addEntry(LogOperation operation, ByteBuf payloads, int payloadIndex, int payloadLength) {
-        int encodedIndex = encodedOperations.getSize();
-        LogCodec.writeOperation(operation, encodedOperations);
-        int encodedLength = encodedOperations.getSize() - encodedIndex;
-        entries.add(
-                new Entry(operation.segmentId(), encodedIndex, encodedLength, payloads, payloadIndex, payloadLength));
+        entries.add(new Entry(append, payloads, payloadIndex, append.length()));
     }
 
     public boolean isEmpty() {
@@ -64,11 +43,11 @@ public final class LogBatch {
             UUID clusterId, LogKey key, long committedOffset, long commitTimeMillis, ByteBufAllocator allocator) {
         long[] segmentIds = new long[entries.size()];
         for (int index = 0; index < segmentIds.length; index++) {
-            segmentIds[index] = entries.get(index).segmentId;
+            segmentIds[index] = entries.get(index).operation.segmentId();
         }
         var groups = new SegmentGroups(segmentIds);
-        byte[] body = LogCodec.encodeBody(
-                committedOffset, commitTimeMillis, groups, encodedOperations.getSize(), this::copyOperation);
+        byte[] body =
+                LogCodec.encodeBody(committedOffset, commitTimeMillis, groups, index -> entries.get(index).operation);
         byte[] envelope = Envelope.encode(clusterId, key, body);
         var header = new LogHeader(key, body, envelope.length);
         ByteBuf bytes = allocator.buffer(header.sizeBytes(), header.sizeBytes());
@@ -78,11 +57,6 @@ public final class LogBatch {
         } finally {
             bytes.release();
         }
-    }
-
-    private void copyOperation(BinaryWriter body, int operationIndex) {
-        Entry entry = entries.get(operationIndex);
-        encodedOperations.copyRange(entry.encodedIndex, entry.encodedLength, body);
     }
 
     /** Copies in commit order, in which the processor can prefetch the sources. */

@@ -14,7 +14,7 @@ import io.epochstore.core.log.LogOperation.SealSegment;
 import io.epochstore.core.log.LogOperation.SetRetention;
 import io.epochstore.core.log.LogOperation.TruncateSegment;
 import java.util.UUID;
-import java.util.function.ObjIntConsumer;
+import java.util.function.IntFunction;
 
 /** The stored format of log headers, specified in {@code docs/formats/log.md}. A group is one segment's operations. */
 final class LogCodec {
@@ -26,30 +26,23 @@ final class LogCodec {
     private static final int DELETE_SEGMENT = 6;
     private static final int SET_RETENTION = 7;
 
-    /** An upper bound on the fields that precede the groups, or the operations of one group. */
-    private static final int MAX_PREFIX_BYTES = 22;
+    private static final int TYPICAL_OPERATION_BYTES = 48;
 
     private LogCodec() {}
 
-    /**
-     * Returns the body of the envelope.
-     *
-     * @param operationBytes the total size of the encoded operations
-     * @param copyOperation writes the result of {@link #writeOperation} for the operation with the given index
-     */
+    /** Returns the body of the envelope. */
     static byte[] encodeBody(
             long committedOffset,
             long commitTimeMillis,
             SegmentGroups groups,
-            int operationBytes,
-            ObjIntConsumer<BinaryWriter> copyOperation) {
-        var body = new BinaryWriter(operationBytes + (groups.getGroupCount() + 1) * MAX_PREFIX_BYTES);
+            IntFunction<LogOperation> operationAtIndex) {
+        var body = new BinaryWriter((groups.getOperationCount() + 1) * TYPICAL_OPERATION_BYTES);
         body.writeVarLong(committedOffset).writeLong(commitTimeMillis).writeVarInt(groups.getGroupCount());
         for (int groupIndex = 0; groupIndex < groups.getGroupCount(); groupIndex++) {
             int operationCount = groups.getOperationCount(groupIndex);
             body.writeVarLong(groups.getSegmentId(groupIndex)).writeVarInt(operationCount);
             for (int index = 0; index < operationCount; index++) {
-                copyOperation.accept(body, groups.getOperationIndex(groupIndex, index));
+                writeOperation(operationAtIndex.apply(groups.getOperationIndex(groupIndex, index)), body);
             }
         }
         return body.toByteArray();
@@ -70,7 +63,7 @@ final class LogCodec {
         }
     }
 
-    static void writeOperation(LogOperation operation, BinaryWriter writer) {
+    private static void writeOperation(LogOperation operation, BinaryWriter writer) {
         switch (operation) {
             case AppendData append ->
                 writer.writeByte(APPEND_DATA)

@@ -45,6 +45,10 @@ final class SegmentGroups {
         return segmentIds[groupIndex];
     }
 
+    int getOperationCount() {
+        return groupIndexes.length;
+    }
+
     int getOperationCount(int groupIndex) {
         return groupStarts[groupIndex + 1] - groupStarts[groupIndex];
     }
