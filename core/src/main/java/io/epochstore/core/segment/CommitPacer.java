@@ -14,9 +14,6 @@ final class CommitPacer {
     /** A longer interval would make waiting for the PUT's start by far the largest part of an append's latency. */
     private static final int MAX_LATENCIES_PER_INTERVAL = 3;
 
-    /** More PUTs in flight gain little, since each commit waits for the slowest earlier one. */
-    private static final int MAX_WRITES_PER_LATENCY = 2;
-
     private static final int GRACE_DIVISOR = 6;
     private static final int SMOOTHING_SAMPLES = 8;
     private static final double NANOS_PER_SECOND = 1e9;
@@ -26,7 +23,7 @@ final class CommitPacer {
     private final Clock clock;
     private long latencyNanos;
     private long intervalNanos;
-    private long minIntervalNanos;
+
     private long intervalStartNanos;
 
     CommitPacer(CommitPolicy policy, CommitActivity activity, Clock clock) {
@@ -41,7 +38,9 @@ final class CommitPacer {
     /** Returns the time until a chunk of {@code payloadBytes} is due, which is not positive after an idle interval. */
     long getDelayNanos(long payloadBytes) {
         long earnedNanos = (long) ((double) intervalNanos * payloadBytes / policy.bytesPerCommit());
-        return intervalStartNanos + Math.max(minIntervalNanos, intervalNanos - earnedNanos) - clock.nanoTime();
+        return intervalStartNanos
+                + Math.max(policy.minInterval().toNanos(), intervalNanos - earnedNanos)
+                - clock.nanoTime();
     }
 
     /**
@@ -65,12 +64,11 @@ final class CommitPacer {
                 Math.max(nodeIntervalNanos, storeIntervalNanos),
                 floorNanos,
                 policy.maxInterval().toNanos());
-        minIntervalNanos = Math.clamp(latencyNanos / MAX_WRITES_PER_LATENCY, floorNanos, intervalNanos);
     }
 
     /** Records the time from a write to its commit. The sample is capped, so that an outage is soon forgotten. */
     void recordLatency(long sampleNanos) {
-        long maxSampleNanos = MAX_WRITES_PER_LATENCY * policy.maxInterval().toNanos();
+        long maxSampleNanos = policy.maxInterval().toNanos();
         latencyNanos += (Math.min(sampleNanos, maxSampleNanos) - latencyNanos) / SMOOTHING_SAMPLES;
     }
 }

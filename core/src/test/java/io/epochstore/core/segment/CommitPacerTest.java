@@ -21,7 +21,7 @@ class CommitPacerTest {
     @CsvSource({
         "light container,    1,     1,  70,  7.1",
         "busy container,     1, 20000,  70, 17.1",
-        "limited by latency, 1, 90000, 100, 20",
+        "hot container,      1, 99000, 200, 50",
         "fast store,         1,     1,  10, 33.3",
         "minimum interval,   1,     1,   1, 50",
         "crowded node,      50,     1,  10,  5",
