@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Comparators;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RangeRead;
+import io.epochstore.core.checkpoint.CheckpointSettings;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.read.ReadSettings;
 import io.epochstore.simulator.StoreRequest;
@@ -39,7 +40,8 @@ class LongReadTest {
 
     @Test
     void inheritedLogIsReadInParallel() {
-        runScenario(cluster -> {
+        var rareCheckpoints = new CheckpointSettings(64_000_000, 100_000, Duration.ofHours(1), 1_000_000, 1);
+        runScenario(ContainerConfig.DEFAULT.withCheckpoint(rareCheckpoints), cluster -> {
             Container source = cluster.openContainer("a");
             Writer writer = cluster.createSegment(source, "truck");
             for (int sequence = 1; sequence <= OBJECT_COUNT; sequence++) {
