@@ -27,7 +27,7 @@ public final class Checkpointer implements AutoCloseable {
 
     private static final Duration FIRST_COMMIT_TIMEOUT = Duration.ofMillis(500);
 
-    private static final double MIN_FIRST_DELAY_FRACTION = 0.5;
+    private static final double MIN_FIRST_DELAY_FRACTION = 0.4;
 
     private final EpochContext context;
     private final CheckpointSettings settings;

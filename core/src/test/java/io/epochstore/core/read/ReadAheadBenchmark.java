@@ -29,6 +29,8 @@ class ReadAheadBenchmark {
         "64000000, 4, 160",
         "64000000, 8, 160",
         "64000000, 4, 256",
+        "6000000, 4, 160",
+        "2000000, 4, 160",
         "400000, 4, 160"
     })
     void measureThroughput(int extentBytes, int requestMebibytes, long windowMebibytes) {
