@@ -14,7 +14,7 @@ read speed were not compared. [node-cpu.md](node-cpu.md) gives the method.
 | Direct and final chunks from 1 MB | 120.0, 119.0 | 266, 259 | 2.63, 0.64 | 2,494, 2,488 | 12.92, 12.88 |
 | Three times the checkpoint thresholds | 112.9, 113.3 | 256, 259 | 3.02, 1.02 | 2,379, 2,364 | 12.37, 12.29 |
 
-Packs stay, and the next commit removed the prototype.
+Packs stay, and the next commit removed the prototype. [direct-chunks.md](direct-chunks.md) revisits the last two rows.
 
 - The spool gains 2% in CPU time and in request cost. The page cache costs almost as much as a plaintext socket. That does not pay
   for a disk and a refill. With TLS the gain should be larger; that was not measured.
