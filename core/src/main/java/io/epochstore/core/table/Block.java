@@ -1,7 +1,5 @@
 package io.epochstore.core.table;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.AbstractIterator;
 import io.epochstore.core.layout.BinaryReader;
 import io.epochstore.core.layout.CorruptObjectException;
@@ -37,19 +35,15 @@ final class Block {
 
     /** Returns the rows from {@code start} to the end of the block, tombstones included. */
     Iterator<Row> seek(KeyBound start) {
-        int restartsBelow = BinarySearch.findPartitionPoint(
-                restartCount, restart -> start.isAfter(new RowDecoder(restart).peekKey()));
-        var rows = new RowDecoder(Math.max(0, restartsBelow - 1));
-        while (rows.hasNext() && start.isAfter(rows.peekKey())) {
-            rows.next();
-        }
-        return rows;
+        int restartsBelow =
+                BinarySearch.findPartitionPoint(restartCount, restart -> start.isAfter(readRestartKey(restart)));
+        return new RowDecoder(Math.max(0, restartsBelow - 1), start);
     }
 
     /** Returns the row or tombstone with {@code key}. Compares keys in place, so it decodes no other row. */
     Optional<Row> findRow(byte[] key) {
-        int restartsNotAbove =
-                BinarySearch.findPartitionPoint(restartCount, restart -> compareRestartKey(restart, key) <= 0);
+        int restartsNotAbove = BinarySearch.findPartitionPoint(
+                restartCount, restart -> Row.KEY_ORDER.compare(readRestartKey(restart), key) <= 0);
         BinaryReader reader = openReader(Math.max(0, restartsNotAbove - 1));
         // The length of the common prefix of key and the previous row's key, which is smaller.
         int matchLength = 0;
@@ -66,16 +60,15 @@ final class Block {
                 matchLength = sharedLength
                         + Arrays.mismatch(bytes, suffixOffset, reader.getPosition(), key, sharedLength, key.length);
             }
-            reader.skipBytes(Math.max(0, reader.readVarInt() - 1));
+            skipValue(reader);
         }
         return Optional.empty();
     }
 
-    private int compareRestartKey(int restart, byte[] key) {
+    private byte[] readRestartKey(int restart) {
         BinaryReader reader = openReader(restart);
         reader.check(reader.readVarInt() == 0, "restart point %s has a shared prefix", restart);
-        int keyOffset = skipSuffix(reader);
-        return Arrays.compareUnsigned(bytes, keyOffset, reader.getPosition(), key, 0, key.length);
+        return reader.readBytes();
     }
 
     private BinaryReader openReader(int restart) {
@@ -92,6 +85,10 @@ final class Block {
         return reader.getPosition() - suffixLength;
     }
 
+    private static void skipValue(BinaryReader reader) {
+        reader.skipBytes(Math.max(0, reader.readVarInt() - 1));
+    }
+
     private static Row readRow(byte[] key, BinaryReader reader) {
         int valueTag = reader.readVarInt();
         return new Row(key, valueTag == 0 ? null : reader.readRawBytes(valueTag - 1));
@@ -101,19 +98,28 @@ final class Block {
         private final BinaryReader reader;
         private byte[] key = new byte[0];
 
-        RowDecoder(int restart) {
-            reader = openReader(restart);
-        }
+        /** Null once a row has reached it. */
+        private @Nullable KeyBound start;
 
-        byte[] peekKey() {
-            return requireNonNull(peek()).getKey();
+        RowDecoder(int restart, KeyBound start) {
+            this.reader = openReader(restart);
+            this.start = start;
         }
 
         @Override
         protected @Nullable Row computeNext() {
-            if (!reader.hasRemaining()) {
-                return endOfData();
+            while (reader.hasRemaining()) {
+                readKey();
+                if (start == null || !start.isAfter(key)) {
+                    start = null;
+                    return readRow(key, reader);
+                }
+                skipValue(reader);
             }
+            return endOfData();
+        }
+
+        private void readKey() {
             int sharedLength = reader.readVarInt();
             if (sharedLength > key.length) {
                 throw reader.newCorruption(
@@ -123,7 +129,6 @@ final class Block {
             int suffixLength = reader.getPosition() - suffixOffset;
             key = Arrays.copyOf(key, sharedLength + suffixLength);
             System.arraycopy(bytes, suffixOffset, key, sharedLength, suffixLength);
-            return readRow(key, reader);
         }
     }
 }
