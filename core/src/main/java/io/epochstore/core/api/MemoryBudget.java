@@ -48,6 +48,13 @@ public final class MemoryBudget {
         }
     }
 
+    /** Returns the capacity, less what other users of the pool currently take from it. */
+    public long getEffectiveCapacityBytes() {
+        synchronized (pool) {
+            return usedBytes + getFreeBytes();
+        }
+    }
+
     /** Returns how much both the budget and its pool can still grant, which is negative if either is overdrawn. */
     public long getFreeBytes() {
         return computeFreeBytes(0);

@@ -66,9 +66,8 @@ final class AppendMemory {
                 largestBytes = bufferedBytes;
             }
         }
-        long freeBytes = budget.getFreeBytes();
-        boolean hasPressure = totalBytes >= BUFFERED_TO_FREE_RATIO * freeBytes
-                && totalBytes >= (budget.getUsedBytes() + freeBytes) / MIN_BUFFERED_DIVISOR;
+        boolean hasPressure = totalBytes >= BUFFERED_TO_FREE_RATIO * budget.getFreeBytes()
+                && totalBytes >= budget.getEffectiveCapacityBytes() / MIN_BUFFERED_DIVISOR;
         return hasPressure ? Optional.ofNullable(largest) : Optional.empty();
     }
 }

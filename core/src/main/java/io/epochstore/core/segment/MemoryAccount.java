@@ -43,11 +43,11 @@ public final class MemoryAccount {
     }
 
     boolean tryCharge(long bytes) {
-        long quarterBytes = budget.getCapacityBytes() / 4;
         long previousBytes = chargedBytes.getAndAdd(bytes);
-        boolean withinShare =
-                previousBytes == 0 || previousBytes + bytes <= 3 * quarterBytes || !sharesNode.getAsBoolean();
-        if (withinShare && budget.tryAcquire(bytes, quarterBytes)) {
+        boolean withinShare = previousBytes == 0
+                || previousBytes + bytes <= budget.getEffectiveCapacityBytes() / 4 * 3
+                || !sharesNode.getAsBoolean();
+        if (withinShare && budget.tryAcquire(bytes, budget.getCapacityBytes() / 4)) {
             return true;
         }
         chargedBytes.addAndGet(-bytes);

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BackpressureTest {
     private static final String PAYLOAD = "x".repeat(10_000);
@@ -65,9 +67,12 @@ class BackpressureTest {
         });
     }
 
-    @Test
-    void stalledContainerIsRefusedWhileOthersOnItsNodeProceed() {
-        runScenario(SMALL_BUDGET, cluster -> {
+    /** Either the budget or the pool limits appends to about 104,000 bytes. */
+    @ParameterizedTest
+    @CsvSource({"100000000, 104000", "138700, 100000000"})
+    void stalledContainerIsRefusedWhileOthersOnItsNodeProceed(long poolBytes, long appendBytes) {
+        var memory = new MemorySettings(poolBytes, appendBytes, 1 << 20, 1 << 20, 1 << 20, 1 << 20);
+        runScenario(ContainerConfig.DEFAULT.withMemory(memory), cluster -> {
             Container healthy = cluster.createContainer("a", 0);
             cluster.await(healthy.open(TakeoverHint.NONE));
             Container stalled = cluster.openContainer("a");
