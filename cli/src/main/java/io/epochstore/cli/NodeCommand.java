@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -156,14 +157,13 @@ final class NodeCommand implements Callable<Integer> {
         }
         Environment environment = SystemEnvironment.create();
         var allocator = new RegionAllocator(PlatformDependent.maxDirectMemory(), ByteBufAllocator.DEFAULT);
+        CompletableFuture<Void> pretouched = CompletableFuture.runAsync(allocator::pretouchRegion);
         try (var eventLoops = new EventLoopPool("event-loop", eventLoopCount);
                 S3Stores stores = S3Stores.open(storeUris, environment, eventLoops, allocator, nodeId)) {
-            Node node = Node.start(
-                    config,
-                    verifyStore(stores, environment),
-                    addHedging(stores.getBuckets(), environment),
-                    eventLoops,
-                    allocator);
+            ClusterRecord cluster = verifyStore(stores, environment);
+            pretouched.join();
+            Node node =
+                    Node.start(config, cluster, addHedging(stores.getBuckets(), environment), eventLoops, allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
             while (!node.awaitAdmission(ADMISSION_WARNING_INTERVAL)) {

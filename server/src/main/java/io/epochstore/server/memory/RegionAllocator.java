@@ -38,6 +38,9 @@ public final class RegionAllocator extends AbstractByteBufAllocator implements B
     /** The memory pool grants no more than this fraction of its size, so free pages above it are of no use. */
     private static final double RESIDENT_FRACTION = 15.0 / 16;
 
+    /** A node that takes over its containers fills this much within seconds. */
+    private static final long PRETOUCH_BYTES = 256 << 20;
+
     private final long limitBytes;
     private final Region region;
     private final ByteBufAllocator fallback;
@@ -58,6 +61,15 @@ public final class RegionAllocator extends AbstractByteBufAllocator implements B
         this.region = new Region(poolBytes);
         this.fallback = fallback;
         this.fallbackMetric = ((ByteBufAllocatorMetricProvider) fallback).metric();
+    }
+
+    /**
+     * Makes the start of the region resident. Blocks: on a virtual machine, the first touch of memory can take seconds
+     * for each GB, which would otherwise stall the event loops of a new node.
+     */
+    public void pretouchRegion() {
+        int sizeBytes = (int) Math.min(PRETOUCH_BYTES, limitBytes / 2);
+        directBuffer(sizeBytes, sizeBytes).writeZero(sizeBytes).release();
     }
 
     /** Returns the part of the region that unreleased buffers occupy. */
