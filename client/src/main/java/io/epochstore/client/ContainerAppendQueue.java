@@ -126,7 +126,7 @@ final class ContainerAppendQueue {
         while (next != null) {
             firstInFlightSerial++;
             PendingAppend append = inFlight.remove();
-            window.recordReply(append.sizeBytes, !next.hasError());
+            window.recordReply(append.sizeBytes, refusal == null && !next.hasError());
             applyReply(append, next);
             next = earlyReplies.isEmpty() ? null : earlyReplies.remove(firstInFlightSerial);
         }

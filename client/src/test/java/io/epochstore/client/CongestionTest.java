@@ -37,17 +37,18 @@ class CongestionTest extends ScriptedClusterFixture {
     }
 
     @Test
-    void eachOverloadHalvesResendAndAcknowledgementsRaiseIt() throws Exception {
+    void overloadHalvesResendAndItsRepetitionLeavesOnlyProbe() throws Exception {
         SegmentWriter markerWriter = openMarkerWriter();
         submitAppends(openWriter(nodeA, SEGMENT_ID), MEDIUM_PAYLOAD, 16);
-        nodeA.takeAppends(16).forEach(append -> append.refuse(ErrorReason.OVERLOADED));
-        nodeA.takeAppends(8).forEach(append -> append.refuse(ErrorReason.OVERLOADED));
-        nodeA.takeAppends(4).forEach(append -> append.acknowledge(0));
-        nodeA.takeAppends(6);
+        for (int expectedCount : List.of(16, 8, 1, 1)) {
+            nodeA.takeAppends(expectedCount).forEach(append -> append.refuse(ErrorReason.OVERLOADED));
+        }
+        nodeA.takeAppend().acknowledge(0);
+        nodeA.takeAppends(9);
         assertNothingIsSent(markerWriter);
 
         publishRoute(nodeC.createRoute(0, 2, true));
-        assertThat(nodeC.takeAppends(12).get(0).getSequence()).isEqualTo(5);
+        assertThat(nodeC.takeAppends(15).get(0).getSequence()).isEqualTo(2);
     }
 
     @Test
