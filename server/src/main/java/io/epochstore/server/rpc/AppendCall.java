@@ -1,10 +1,17 @@
 package io.epochstore.server.rpc;
 
+import static io.epochstore.protocol.Routing.getContainerOfSegment;
+
+import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.AppendHeader;
+import io.epochstore.protocol.v1.AppendReply;
+import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.runtime.Futures;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -17,7 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 
 /**
  * One {@code Append} stream. It reads the next request only while the node's append budget is available and the client
@@ -29,13 +36,13 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
     private final ByteBufAllocator allocator;
     private final PausedStreams pausedStreams;
     private final Executor flushExecutor;
-    private final ResponseStream<EncodedReplies> responses;
+    private final ResponseStream<AppendResponse> responses;
 
     /** Reused while it is pending, so that a stream that is resumed early adds no waiter. Confined to {@link #onNext}. */
     private CompletableFuture<?> readCondition = CompletableFuture.allOf();
 
     // Guarded by this.
-    private EncodedReplies unsentReplies = new EncodedReplies();
+    private final List<AppendReply> unsentReplies = new ArrayList<>();
     private long unansweredCount;
     private boolean halfClosed;
 
@@ -46,7 +53,7 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
             ByteBufAllocator allocator,
             PausedStreams pausedStreams,
             Executor flushExecutor,
-            StreamObserver<EncodedReplies> observer) {
+            StreamObserver<AppendResponse> observer) {
         this.router = router;
         this.appendBudget = appendBudget;
         this.allocator = allocator;
@@ -115,14 +122,15 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
     }
 
     /** Also adds the runs' sizes to their {@code batches}. */
-    private static List<Run> splitIntoRuns(List<ReceivedHeader> headers, IntObjectMap<ContainerBatch> batches) {
+    private static List<Run> splitIntoRuns(List<AppendHeader> headers, IntObjectMap<ContainerBatch> batches) {
         List<Run> runs = new ArrayList<>();
         for (int index = 0; index < headers.size(); ) {
             int startIndex = index;
-            int containerId = headers.get(index).getContainerId();
+            int containerId = getContainerOfSegment(headers.get(index).getSegmentId());
             int payloadBytes = 0;
-            while (index < headers.size() && headers.get(index).getContainerId() == containerId) {
-                payloadBytes += headers.get(index++).length();
+            while (index < headers.size()
+                    && getContainerOfSegment(headers.get(index).getSegmentId()) == containerId) {
+                payloadBytes += headers.get(index++).getLength();
             }
             ContainerBatch batch = batches.computeIfAbsent(containerId, ContainerBatch::new);
             batch.payloadBytes += payloadBytes;
@@ -141,48 +149,46 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
                 container -> container.append(batch.appends, batch.payloads.retain()::release),
                 outcomes -> {
                     router.getMetrics().recordAppendBatch(startNanos);
-                    addReplies(
-                            requestIds.length(),
-                            index -> encodeOutcome(containerId, requestIds.get(index), outcomes.get(index)));
+                    addReplies(requestIds, index -> toReply(containerId, outcomes.get(index)));
                 },
-                error -> addReplies(
-                        requestIds.length(), index -> unsentReplies.addFailure(requestIds.get(index), error)));
+                error -> addReplies(requestIds, _ -> AppendReply.newBuilder().setError(error)));
     }
 
-    private void encodeOutcome(int containerId, long requestId, Outcome<Long> outcome) {
-        switch (outcome) {
-            case Outcome.Success(Long offset) -> unsentReplies.addSuccess(requestId, offset);
+    private AppendReply.Builder toReply(int containerId, Outcome<Long> outcome) {
+        AppendReply.Builder reply = AppendReply.newBuilder();
+        return switch (outcome) {
+            case Outcome.Success(Long offset) -> reply.setOffset(offset);
             case Outcome.Failure<Long> failure ->
-                unsentReplies.addFailure(
-                        requestId, router.toError(containerId, failure.code(), failure.message(), failure.offset()));
-        }
+                reply.setError(router.toError(containerId, failure.code(), failure.message(), failure.offset()));
+        };
     }
 
-    private synchronized void addReplies(int replyCount, IntConsumer encodeReply) {
-        if (unsentReplies.getReplyCount() == 0) {
+    private synchronized void addReplies(ImmutableLongArray requestIds, IntFunction<AppendReply.Builder> replyAtIndex) {
+        if (unsentReplies.isEmpty()) {
             flushExecutor.execute(this::flushReplies);
         }
-        if (unsentReplies.getReplyCount() + replyCount > ProtocolLimits.MAX_BATCH_ITEMS) {
-            flushReplies();
-        }
-        for (int index = 0; index < replyCount; index++) {
-            encodeReply.accept(index);
+        for (int index = 0; index < requestIds.length(); index++) {
+            unsentReplies.add(replyAtIndex
+                    .apply(index)
+                    .setRequestId(requestIds.get(index))
+                    .build());
         }
     }
 
     private synchronized void flushReplies() {
-        if (unsentReplies.getReplyCount() > 0) {
-            responses.sendResponse(unsentReplies);
-            unansweredCount -= unsentReplies.getReplyCount();
-            unsentReplies = new EncodedReplies();
+        for (List<AppendReply> replies : Lists.partition(unsentReplies, ProtocolLimits.MAX_BATCH_ITEMS)) {
+            responses.sendResponse(
+                    AppendResponse.newBuilder().addAllReplies(replies).build());
         }
+        unansweredCount -= unsentReplies.size();
+        unsentReplies.clear();
         if (halfClosed && unansweredCount == 0) {
             responses.finishCall(Status.OK);
         }
     }
 
     /** Consecutive appends to one container, whose payloads are copied together. */
-    private record Run(ContainerBatch batch, List<ReceivedHeader> headers, int payloadBytes) {}
+    private record Run(ContainerBatch batch, List<AppendHeader> headers, int payloadBytes) {}
 
     /** The appends of one request to one container. */
     private static final class ContainerBatch {
@@ -199,11 +205,28 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
         void readRun(Run run, ReceivedAppends request) {
             int payloadIndex = payloads.writerIndex();
             request.readPayload(payloads, run.payloadBytes);
-            for (ReceivedHeader header : run.headers) {
-                requestIds.add(header.requestId());
-                appends.add(header.toAppend(payloads, payloadIndex));
-                payloadIndex += header.length();
+            for (AppendHeader header : run.headers) {
+                requestIds.add(header.getRequestId());
+                appends.add(new Append(
+                        new WriterKey(header.getSegmentId(), header.getWriterIdHigh(), header.getWriterIdLow()),
+                        header.getGeneration(),
+                        header.getSequence(),
+                        header.getAcknowledgedSequence(),
+                        toExpectedOffset(header),
+                        header.getCrc32C(),
+                        payloads,
+                        payloadIndex,
+                        header.getLength()));
+                payloadIndex += header.getLength();
             }
+        }
+
+        /** A negative offset from the client must be refused, and not be mistaken for {@link Append#ANY_OFFSET}. */
+        private static long toExpectedOffset(AppendHeader header) {
+            if (!header.hasExpectedOffset()) {
+                return Append.ANY_OFFSET;
+            }
+            return header.getExpectedOffset() == Append.ANY_OFFSET ? Long.MIN_VALUE : header.getExpectedOffset();
         }
     }
 }

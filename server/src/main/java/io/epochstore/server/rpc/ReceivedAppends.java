@@ -1,11 +1,12 @@
 package io.epochstore.server.rpc;
 
-import static io.epochstore.server.rpc.ReceivedHeader.TAG_TYPE_BITS;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.WireFormat;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.grpc.Detachable;
 import io.grpc.HasByteBuffer;
@@ -27,6 +28,7 @@ import java.util.List;
 final class ReceivedAppends implements AutoCloseable {
     static final MethodDescriptor.Marshaller<ReceivedAppends> MARSHALLER = new RequestMarshaller();
 
+    private static final int TAG_TYPE_BITS = 3;
     private static final int APPENDS_TAG =
             (AppendRequest.APPENDS_FIELD_NUMBER << TAG_TYPE_BITS) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
     private static final int PAYLOAD_TAG =
@@ -34,7 +36,7 @@ final class ReceivedAppends implements AutoCloseable {
 
     private final InputStream message;
     private final boolean exposesBuffers;
-    private final List<ReceivedHeader> headers = new ArrayList<>();
+    private final List<AppendHeader> headers = new ArrayList<>();
     private int appendCount;
     private int payloadBytes;
 
@@ -48,8 +50,8 @@ final class ReceivedAppends implements AutoCloseable {
     Status validateFraming() {
         Status sizeStatus = Calls.validateBatchSize(appendCount);
         long totalLength = 0;
-        for (ReceivedHeader header : headers) {
-            totalLength += Integer.toUnsignedLong(header.length());
+        for (AppendHeader header : headers) {
+            totalLength += Integer.toUnsignedLong(header.getLength());
         }
         return !sizeStatus.isOk() || totalLength == payloadBytes
                 ? sizeStatus
@@ -57,7 +59,7 @@ final class ReceivedAppends implements AutoCloseable {
                         "the append lengths total " + totalLength + " bytes, but the payload has " + payloadBytes);
     }
 
-    List<ReceivedHeader> getHeaders() {
+    List<AppendHeader> getHeaders() {
         return headers;
     }
 
@@ -100,7 +102,7 @@ final class ReceivedAppends implements AutoCloseable {
                 payloadPosition = input.getTotalBytesRead();
                 input.skipRawBytes(payloadBytes);
             } else if (tag == APPENDS_TAG && ++appendCount <= ProtocolLimits.MAX_BATCH_ITEMS) {
-                headers.add(ReceivedHeader.readHeader(input));
+                headers.add(input.readMessage(AppendHeader.parser(), ExtensionRegistryLite.getEmptyRegistry()));
             } else {
                 input.skipField(tag);
             }

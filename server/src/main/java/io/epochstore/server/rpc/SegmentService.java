@@ -89,7 +89,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                 SegmentServiceGrpc.bindService(this),
                 List.of(
                         ServerMethodDefinition.create(
-                                append.toBuilder(ReceivedAppends.MARSHALLER, EncodedReplies.MARSHALLER)
+                                append.toBuilder(ReceivedAppends.MARSHALLER, append.getResponseMarshaller())
                                         .build(),
                                 ServerCalls.asyncBidiStreamingCall(this::startAppendCall)),
                         ServerMethodDefinition.create(
@@ -219,7 +219,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         }
     }
 
-    private StreamObserver<ReceivedAppends> startAppendCall(StreamObserver<EncodedReplies> responses) {
+    private StreamObserver<ReceivedAppends> startAppendCall(StreamObserver<AppendResponse> responses) {
         return new AppendCall(
                 router.restrictToCaller(),
                 appendBudget,

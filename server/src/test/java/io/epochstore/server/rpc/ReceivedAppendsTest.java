@@ -86,9 +86,7 @@ class ReceivedAppendsTest {
         ByteBuf actual = Unpooled.buffer();
         try (ReceivedAppends request = ReceivedAppends.MARSHALLER.parse(message)) {
             assertThat(request.validateFraming().isOk()).isTrue();
-            assertThat(request.getHeaders())
-                    .extracting(ReceivedHeader::requestId)
-                    .containsExactly(1L, 2L);
+            assertThat(request.getHeaders()).isEqualTo(HEADERS);
             HEADERS.forEach(header -> request.readPayload(actual, header.getLength()));
         }
         assertThat(ByteString.copyFrom(actual.nioBuffer())).isEqualTo(PAYLOAD);
