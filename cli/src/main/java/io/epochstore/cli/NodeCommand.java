@@ -20,7 +20,6 @@ import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
-import io.epochstore.runtime.eventloop.CarrierGovernor;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.Node;
 import io.epochstore.server.NodeConfig;
@@ -165,9 +164,6 @@ final class NodeCommand implements Callable<Integer> {
             pretouched.join();
             Node node =
                     Node.start(config, cluster, addHedging(stores.getBuckets(), environment), eventLoops, allocator);
-            if (Boolean.getBoolean("epochstore.governCarriers")) {
-                CarrierGovernor.start(eventLoops);
-            }
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
             while (!node.awaitAdmission(ADMISSION_WARNING_INTERVAL)) {
