@@ -17,6 +17,7 @@ import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.grpc.util.MutableHandlerRegistry;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
@@ -35,6 +36,7 @@ public final class RpcServer implements AutoCloseable {
     private static final long MAX_PARTIAL_REQUEST_BYTES = 128 << 20;
     private static final int MAX_HEADER_BYTES = 8 << 10;
     private static final long IDLE_CONNECTION_TIMEOUT_MINUTES = 5;
+    private static final int MAX_SOCKET_READ_BYTES = 1 << 20;
 
     /** HTTP/2 writes at most the high mark in one system call, which by default is 64 KiB. */
     private static final WriteBufferWaterMark SOCKET_WRITE_BYTES = new WriteBufferWaterMark(512 << 10, 1 << 20);
@@ -64,7 +66,9 @@ public final class RpcServer implements AutoCloseable {
                 .directExecutor()
                 .withChildOption(ChannelOption.ALLOCATOR, allocator)
                 .withChildOption(ChannelOption.WRITE_BUFFER_WATER_MARK, SOCKET_WRITE_BYTES)
-                .withChildOption(ChannelOption.RECVBUF_ALLOCATOR, new ReceiveBuffers())
+                .withChildOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(16))
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
                 .addStreamTracerFactory(new PartialRequestLimiter(MAX_PARTIAL_REQUEST_BYTES))
