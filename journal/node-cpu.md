@@ -51,5 +51,4 @@ One local profile of the quarter slice (2.8 GB) before the transport filled its 
 | Compilers | 3.1 |
 | Garbage collection, cluster threads | 0.6 |
 
-Sending alone takes half of the 5.6 s that the target allows. Not tried: moving containers between loops by load, sharing loops
-between containers and the store, and `sendfile`, which does not apply with TLS.
+Sending alone takes half of the 5.6 s that the target allows. [event-loops.md](event-loops.md) continues from here, and replaces the decision on threads.

@@ -22,7 +22,7 @@ between the two; none changes the path of an append's bytes.
 
 Netty stays, and the SDK's client is removed. The cost is that pooling, timeouts, DNS rotation, TLS set-up and XML
 decoding are ours. `HttpTransportTest` and the store contract cover them, except for DNS rotation. Nothing has run
-against Amazon S3 itself. The SDK's signer was replaced later ([node-cpu.md](node-cpu.md)).
+against Amazon S3 itself. The SDK's signer was replaced later, which gains 7% ([event-loops.md](event-loops.md)).
 
 ## What the contract test found on MinIO
 
