@@ -54,7 +54,11 @@ final class AppendMemory {
     }
 
     /** Returns the container that should checkpoint now, or empty if there is no pressure. */
-    Optional<LogHolder> selectForCheckpoint() {
+    Optional<LogHolder> selectForCheckpoint(LogHolder caller) {
+        // One of several containers is refused at three quarters of the budget, before it causes pressure by itself.
+        if (holders.size() > 1 && 2 * caller.getBufferedBytes() >= budget.getCapacityBytes()) {
+            return Optional.of(caller);
+        }
         LogHolder largest = null;
         long largestBytes = 0;
         long totalBytes = 0;

@@ -192,7 +192,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
 
     /** The selected container decides again on its own executor, so concurrent selections cause one checkpoint. */
     private void checkpointUnderPressure() {
-        appendMemory.selectForCheckpoint().ifPresent(selected -> {
+        appendMemory.selectForCheckpoint(this).ifPresent(selected -> {
             if (selected.equals(this)) {
                 checkpointer.requestCheckpoint();
                 checkpointUnderPressure();
