@@ -1,0 +1,71 @@
+# Recovery from congestion
+
+The first run on 60 machines collapsed: live nodes were failed over, clients resent, and throughput kept falling. Current
+rules are in [cluster.md](../docs/cluster.md#overload-and-congestion), and figures in [performance.md](../docs/performance.md#congested-network).
+
+## Diagnosis
+
+We expected late heartbeats. But of 290 nodes that left the live set and returned, 257 were back within 2 s, and 189 of those
+within 25 ms of a multiple of the 200 ms tick. A late heartbeat arrives at any time, whereas store health changes on ticks. So the
+cause was almost certainly the store rule: with 26 buckets, one slow link for 2.2 s failed a node. Probation then kept those
+nodes empty for up to 320 s, and all failovers went to the few nodes that had no slow bucket at that moment.
+
+Loopback proxies cannot show this, since they give each connection its own queue. `harness/congested-network` puts
+shared queues in a router namespace. All runs below used it on 12 cores that other work overloaded.
+
+## Changes
+
+These were measured together. Each has a test without real time, unless the table says otherwise.
+
+| Problem | Change |
+|---|---|
+| Requests queued behind uploads counted as lost | While any request completes, a hang counts only after 6 s. The cost: a node that silently loses one bucket stalls for 6 s instead of 2.2 |
+| Nothing limited repeated false failovers. The adaptive heartbeat timeout ignored the store, and an election lost it | `SuspicionHistory` damps both kinds, and the assignment carries the decision |
+| A silent peer's stream was replaced every 2 s, so a slower connection could never deliver | Up to four streams stay open |
+| Under CPU starvation, the controller changed eight times in 3.5 s | No claim within 2 s of another, or from a minority |
+| On real machines, a node on a 20 Mbit/s link replaced and failed over the healthy controller | A congested node's claim waits 15 s |
+| 42 handoff calls timed out in a run with 64 handoffs | A slow handoff pauses balancing for 8 s. Stopping it entirely would never refill an emptied node |
+| The client ignored `OVERLOADED` until all earlier appends were answered, and sent its whole backlog meanwhile | It stops at once, and `SendWindow` limits the resend |
+| One expired append made the client resend all others | They stay in flight |
+| One connection limited a hot segment. On the test network, four carried twice as much | Bulk writers move to four more connections |
+| A routing watch had to answer within 1.25 s | The timeout grows with repeated failures. Not tested |
+
+Not built: a window that shrinks with acknowledgement latency. It cannot tell queueing from a slow store, so it needs a floor of
+several MB, and with many clients the sum of those floors bounds nothing.
+
+## The send window
+
+The first version halved at every refusal, down to 16 KiB, and grew by a quarter a round trip. A node that waits a second for
+memory refuses about eight resends in a row, so repeated refusals now send a probe and keep the limit. In one run each with a
+128 MiB budget and a 5 s store slowdown, `ackP99Ms` fell from 7,209 to 4,985.
+
+We blamed that window for a 5 s stall too, which was wrong. A container that shares its node is refused at three quarters of the
+budget, just below the threshold of memory pressure, and waited for the checkpoint timer: one segment at 30 MB/s stalled for
+8 s at a time. It now checkpoints at half of the budget. With the default budget, the size threshold normally comes first.
+
+## One slow node
+
+One of six nodes gets a quarter of its bandwidth. Load is completed work, so that node looked idle and was refilled after each
+failover. Damping alone made this worse than the old code, whose failovers at least relieved the node. Single runs of 150 s:
+
+| Policy | Highest p99 of a second | Handoffs |
+|---|---|---|
+| Before damping | 21 s | 6 |
+| Damping | 42 s | 17 |
+| A load penalty for any node that is congested for 8 s | 27 s | 30 |
+| Also: a container that catches up keeps its earlier load, and its owner gets no penalty | 76 s, 41 s | 31, 24 |
+| **A penalty only below 0.65 times the mean load. Failover avoids congested nodes by a quarter of the mean load, not all of it** | 20 s, 9 s | 6, 3 |
+
+The two rejected policies were not committed. A log of each round showed that they penalized healthy nodes: all containers
+checkpointed at the same moment, which raised every node's latency to 2 or 3 s. The first checkpoint is now randomized. The
+slow node meanwhile escaped the penalty by receiving containers that were catching up.
+
+A node whose inbound link alone is slow has fast commits, and is not detected.
+
+## Other findings
+
+- Clients logged Netty buffer leaks on the fleet. gRPC ignores the cancellation of a call whose connection has closed, and keeps
+  the responses that were never requested. `NodeCallTest` reproduced such a leak; we have not shown that it was the only one.
+- A rolling restart moved an 85 MB/s container three times, because a drain chose the least loaded node. A hot container
+  now prefers a warm node that has already restarted.
+- 60 processes on one machine showed one fault: the exit of every drained node was logged as a failover.
