@@ -134,8 +134,8 @@ final class NodeCommand implements Callable<Integer> {
             description = "Start although a lifecycle rule or replication can lose data.")
     private boolean unsafeBucketAccepted;
 
-    // A fixed delay near the store's 90th percentile shortens the tail of small reads. It is off because the same
-    // requests buy more as a shorter commit interval. Set it where read latency matters more than request cost. See
+    // A short fixed delay lowers the 99th percentile of small reads, and of appends to a fast store, by about 6%. It is
+    // off because it adds about 5% to the requests. Set it where latency matters more than their cost. See
     // journal/commit-latency.md.
     @Option(
             names = "--hedge-delay",
