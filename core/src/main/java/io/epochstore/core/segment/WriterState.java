@@ -18,6 +18,8 @@ import java.util.OptionalLong;
  * afterwards, so a row that expired while its writer was being reopened does no harm.
  */
 final class WriterState {
+    private static final int MIN_FREE_OFFSETS = 4;
+
     private long generation;
 
     /** Empty until the operation or row that holds the token of {@code generation} is applied. */
@@ -68,12 +70,7 @@ final class WriterState {
     void applyAppend(LogOperation.AppendData append) {
         continueFrom(append.generation(), append.sequence() - 1);
         if (endIndex == offsets.length) {
-            int count = endIndex - startIndex;
-            long[] target = count < offsets.length / 2 ? offsets : new long[2 * count + 2];
-            System.arraycopy(offsets, startIndex, target, 0, count);
-            offsets = target;
-            startIndex = 0;
-            endIndex = count;
+            makeRoomForOffset();
         }
         offsets[endIndex++] = append.offset();
         lastSequence = append.sequence();
@@ -83,6 +80,17 @@ final class WriterState {
                 Math.clamp(lastSequence - append.acknowledgedSequence(), 1, Limits.MAX_UNACKNOWLEDGED_APPENDS);
         firstRetryableSequence = Math.max(firstRetryableSequence, lastSequence - retryableCount + 1);
         startIndex = Math.max(startIndex, endIndex - retryableCount);
+    }
+
+    /** Moves the offsets to the start of an array that fits them, which also returns the memory of an earlier backlog. */
+    private void makeRoomForOffset() {
+        int count = endIndex - startIndex;
+        int capacity = count + count / 4 + MIN_FREE_OFFSETS;
+        long[] target = capacity <= offsets.length && offsets.length <= 2 * capacity ? offsets : new long[capacity];
+        System.arraycopy(offsets, startIndex, target, 0, count);
+        offsets = target;
+        startIndex = 0;
+        endIndex = count;
     }
 
     private void continueFrom(long newGeneration, long previousSequence) {
