@@ -4,7 +4,7 @@
 
 RPC and containers had four event loops, and the store four more. A commit crossed threads four times: to its container, to the
 store, back, and to the client's connection. In a quarter of fleet-slice ([node-cpu.md](node-cpu.md)), these threads
-made about 700 context switches a second for about 90 commits.
+made about 630 context switches a second for about 90 commits.
 
 Outside events need about 220 a second: 50 append messages, 90 log PUT responses, 10 commit timers, and two for each of about 35
 other store requests. With `EventLoopPool` the loops make about 270. In a system call trace, a commit is one `writev` of the PUT, one
@@ -15,7 +15,9 @@ other store requests. With `EventLoopPool` the loops make about 270. In a system
 One pool runs everything, and its `next()` returns the caller's loop unless that is 60% utilized. A serial executor has its
 own queue and borrows a loop for each batch, and the store has connections on every loop. So nothing has to be migrated.
 
-Against the separate pools (`9e07973`), one local pair of runs gave 131 MB per CPU-second instead of 119.
+Against the separate pools (`9e07973`), one local pair of runs gave 131 MB per CPU-second instead of 119. Takeovers are not slower:
+in three local pairs with two nodes and 14 moves, the takeover p99 was 549, 464 and 555 ms against 506, 553 and 675, and the planned stall
+385, 356 and 350 ms against 404, 368 and 426.
 
 - **Concentrating connections was wrong.** The first version (`1ae8d83`) put 16 RPC connections on one idle loop. We had assumed that
   receiving is a fifth of the work. A saturated node then stopped at 850 to 950 MB/s with 320% of four cores. Connections
