@@ -68,4 +68,7 @@ A node whose inbound link alone is slow has fast commits, and is not detected.
   the responses that were never requested. `NodeCallTest` reproduced such a leak; we have not shown that it was the only one.
 - A rolling restart moved an 85 MB/s container three times, because a drain chose the least loaded node. A hot container
   now prefers a warm node that has already restarted.
+- A CPU-starved 600-node simulation placed all containers on its first three nodes. Hundreds of joining nodes then requested
+  handoffs at once, 1,750 calls timed out, and two owners were failed over. Balancing now takes at most 64 from a node at a time.
+  The catch-up period also postponed the moves of idle containers, which failed the simulation's idle phase; it now needs a load.
 - 60 processes on one machine showed one fault: the exit of every drained node was logged as a failover.

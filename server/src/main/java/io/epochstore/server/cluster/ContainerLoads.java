@@ -20,7 +20,8 @@ final class ContainerLoads {
     /** Records {@code measured}, and returns the load to place. */
     long estimateLoad(int containerId, Sample measured, long nowNanos) {
         Sample previous = samples.getOrDefault(containerId, measured);
-        if (previous.ownerCongested() && previous.owner() != measured.owner()) {
+        boolean mayHaveBacklog = previous.ownerCongested() && previous.loadBytesPerSecond() > 0;
+        if (mayHaveBacklog && previous.owner() != measured.owner()) {
             catchUpPeriods.restart(containerId, nowNanos);
         }
         long load = (isCatchingUp(containerId, nowNanos) ? previous : measured).loadBytesPerSecond();

@@ -155,6 +155,7 @@ final class LoadBalancer {
     private void moveContainer(ContainerPlacement container, MemberLoad source, MemberLoad destination) {
         ContainerPlacement moved = container.withTarget(destination.getMember());
         source.remove(container);
+        source.recordOutgoingHandoff();
         destination.add(moved);
         handoffs.add(moved);
     }

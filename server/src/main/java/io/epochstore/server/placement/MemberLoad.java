@@ -20,6 +20,7 @@ final class MemberLoad {
     private double load;
     private double penalty;
     private int incomingHandoffCount;
+    private int outgoingHandoffCount;
 
     MemberLoad(long member, boolean congested) {
         this.member = member;
@@ -65,8 +66,11 @@ final class MemberLoad {
         return Math.max(0, Math.min(1 + ownedCount, Placement.MAX_INCOMING_HANDOFFS) - incomingHandoffCount);
     }
 
-    /** Returns the containers that balancing may move, by descending load. */
+    /** Returns the containers that balancing may move now, by descending load. */
     List<ContainerPlacement> getMovableContainers() {
+        if (outgoingHandoffCount >= Placement.MAX_OUTGOING_HANDOFFS) {
+            return List.of();
+        }
         return containers.stream()
                 .filter(container -> container.movable() && !container.isMoving())
                 .toList();
@@ -78,6 +82,10 @@ final class MemberLoad {
         if (container.isMoving()) {
             incomingHandoffCount++;
         }
+    }
+
+    void recordOutgoingHandoff() {
+        outgoingHandoffCount++;
     }
 
     /** Removes {@code container}, which is not moving. */

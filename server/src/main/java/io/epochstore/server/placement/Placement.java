@@ -17,6 +17,9 @@ public final class Placement {
     /** Bounds the concurrent prefetches of one member, so that they do not lengthen each other's stall. */
     static final int MAX_INCOMING_HANDOFFS = 8;
 
+    /** Bounds what balancing takes from one member at a time, so that many joins do not overload it. */
+    static final int MAX_OUTGOING_HANDOFFS = 64;
+
     /** A share of the mean load. Small, so that containers do not converge on the few members that are not congested. */
     private static final double CONGESTION_PENALTY_RATIO = 0.25;
 
@@ -51,6 +54,10 @@ public final class Placement {
             MemberLoad destination = destinations.get(repaired.getEventualOwner());
             if (destination != null) {
                 destination.add(repaired);
+            }
+            MemberLoad source = destinations.get(repaired.owner());
+            if (source != null && repaired.isMoving()) {
+                source.recordOutgoingHandoff();
             }
         }
     }

@@ -144,6 +144,21 @@ class PlacementTest {
     }
 
     @Test
+    void massJoinStartsBoundedHandoffsFromOneMember() {
+        var cluster = new ModelCluster(1, 1024);
+        cluster.converge();
+        LongStream.rangeClosed(2, 256).forEach(member -> cluster.members.put(member, Availability.ACCEPTING));
+
+        List<ContainerPlacement> planned = cluster.containers;
+        for (int round = 0; round < 2; round++) {
+            planned = Placement.planPlacement(planned, cluster.members, _ -> new MemberHistory(Uptime.WARM, 0));
+            assertThat(planned).filteredOn(ContainerPlacement::isMoving).hasSize(Placement.MAX_OUTGOING_HANDOFFS);
+        }
+        cluster.converge();
+        cluster.assertBalanced();
+    }
+
+    @Test
     void targetSucceedsOwnerThatFailsDuringHandoff() {
         List<ContainerPlacement> moving = List.of(new ContainerPlacement(0, 1, 3, 1, true));
 
