@@ -212,8 +212,7 @@ final class NodeCommand implements Callable<Integer> {
         List<RetryingObjectStore> buckets = stores.getBuckets().stream()
                 .map(bucket -> new RetryingObjectStore(bucket, environment, RetryPolicy.BOUNDED))
                 .toList();
-        ClusterRecord.verifyCreateIfAbsent(buckets);
-        ClusterRecord cluster = ClusterRecord.load(buckets);
+        ClusterRecord cluster = ClusterRecord.loadAndVerify(buckets, environment.scheduler());
         for (BucketFinding finding : stores.inspectBuckets(ClusterRecord.KEY)) {
             checkArgument(
                     !finding.unsafe() || unsafeBucketAccepted,

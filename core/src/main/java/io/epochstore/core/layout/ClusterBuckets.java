@@ -5,9 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Writes and validates the copies of the {@link ClusterRecord}. */
 final class ClusterBuckets {
@@ -30,12 +32,12 @@ final class ClusterBuckets {
             checkParameters(intent, proposal);
             for (int index = buckets.size() - 1; index >= 0; index--) {
                 createCopy(index, ClusterRecord.KEY, intent);
-                checkCopy(index, requireCopy(index, ClusterRecord.KEY), intent);
+                verifyCopy(index, intent);
             }
         }
         ClusterRecord cluster = load();
         checkParameters(cluster, proposal);
-        verifyCreateIfAbsent(cluster);
+        listIndexes().forEach(index -> verifyCreateIfAbsent(index, cluster));
         return cluster;
     }
 
@@ -44,21 +46,42 @@ final class ClusterBuckets {
     }
 
     ClusterRecord load() {
-        ClusterRecord cluster = requireCopy(0, ClusterRecord.KEY).cluster();
-        checkBucketCount(cluster);
-        for (int index = 0; index < buckets.size(); index++) {
-            checkCopy(index, requireCopy(index, ClusterRecord.KEY), cluster);
-        }
+        ClusterRecord cluster = loadFirstCopy();
+        listIndexes().forEach(index -> verifyCopy(index, cluster));
         return cluster;
     }
 
+    /** Probes no bucket before all copies are verified, because the probe would create a missing copy. */
+    ClusterRecord loadAndVerify(Scheduler scheduler) {
+        ClusterRecord cluster = loadFirstCopy();
+        Parallel.forEach(scheduler, "verify-copy", buckets.size(), listIndexes(), index -> verifyCopy(index, cluster));
+        Parallel.forEach(
+                scheduler,
+                "probe-bucket",
+                buckets.size(),
+                listIndexes(),
+                index -> verifyCreateIfAbsent(index, cluster));
+        return cluster;
+    }
+
+    private List<Integer> listIndexes() {
+        return IntStream.range(0, buckets.size()).boxed().toList();
+    }
+
+    private ClusterRecord loadFirstCopy() {
+        ClusterRecord cluster = requireCopy(0, ClusterRecord.KEY).cluster();
+        checkBucketCount(cluster);
+        return cluster;
+    }
+
+    private void verifyCopy(int index, ClusterRecord expected) {
+        checkCopy(index, requireCopy(index, ClusterRecord.KEY), expected);
+    }
+
     /** The probe rewrites each copy with identical bytes, so it leaves no object and does no damage if it succeeds. */
-    void verifyCreateIfAbsent(ClusterRecord cluster) {
-        for (int index = 0; index < buckets.size(); index++) {
-            if (createCopy(index, ClusterRecord.KEY, cluster) == CreateResult.CREATED) {
-                throw newBucketError(
-                        index, "does not enforce create-if-absent (If-None-Match: *), which fencing requires");
-            }
+    private void verifyCreateIfAbsent(int index, ClusterRecord cluster) {
+        if (createCopy(index, ClusterRecord.KEY, cluster) == CreateResult.CREATED) {
+            throw newBucketError(index, "does not enforce create-if-absent (If-None-Match: *), which fencing requires");
         }
     }
 

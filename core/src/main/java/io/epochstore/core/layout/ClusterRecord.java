@@ -3,6 +3,7 @@ package io.epochstore.core.layout;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Scheduler;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -61,12 +62,10 @@ public record ClusterRecord(UUID clusterId, int containerCount, List<String> buc
     }
 
     /**
-     * Checks that each formatted bucket refuses to overwrite an object. A node calls this before it serves.
-     *
-     * @throws IncompatibleStoreException if one does not
+     * Like {@link #load}, and also checks that each bucket refuses to overwrite an object. A node calls this before it
+     * serves, so the buckets are checked in parallel.
      */
-    public static void verifyCreateIfAbsent(List<? extends ObjectStore> buckets) {
-        var clusterBuckets = new ClusterBuckets(buckets);
-        clusterBuckets.verifyCreateIfAbsent(clusterBuckets.load());
+    public static ClusterRecord loadAndVerify(List<? extends ObjectStore> buckets, Scheduler scheduler) {
+        return new ClusterBuckets(buckets).loadAndVerify(scheduler);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.simulator.Simulation;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -63,8 +64,21 @@ class ClusterRecordTest {
                 new Class<?>[] {ObjectStore.class},
                 (_, method, arguments) ->
                         method.getName().equals("create") ? CreateResult.CREATED : method.invoke(first, arguments));
-        assertThatThrownBy(() -> ClusterRecord.verifyCreateIfAbsent(List.of(overwriting)))
-                .hasMessageContaining("does not enforce create-if-absent");
+        new Simulation(1)
+                .run(environment -> assertThatThrownBy(
+                                () -> ClusterRecord.loadAndVerify(List.of(overwriting), environment.scheduler()))
+                        .hasMessageContaining("does not enforce create-if-absent"));
+    }
+
+    @Test
+    void verificationWritesNothingToEmptyReplacementBucket() {
+        formatBuckets(8, first, second);
+        var replacement = new InMemoryObjectStore();
+        new Simulation(1)
+                .run(environment -> assertThatThrownBy(
+                                () -> ClusterRecord.loadAndVerify(List.of(first, replacement), environment.scheduler()))
+                        .hasMessageContaining("bucket 2 of 2 is not formatted"));
+        assertThat(replacement.getObjects()).isEmpty();
     }
 
     private ClusterRecord formatBuckets(int containerCount, ObjectStore... buckets) {

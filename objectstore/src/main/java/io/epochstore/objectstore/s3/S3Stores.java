@@ -4,10 +4,12 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.StripedObjectStore;
 import io.epochstore.objectstore.http.HttpTransport;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 
 /**
@@ -26,6 +28,7 @@ public final class S3Stores implements AutoCloseable {
     private final Runnable closeAction;
     private final List<S3ObjectStore> buckets;
     private final ObjectStore store;
+    private final Scheduler scheduler;
 
     private S3Stores(
             List<StoreUri> uris,
@@ -46,6 +49,7 @@ public final class S3Stores implements AutoCloseable {
                     return new S3ObjectStore(uri, endpoint.url(), signer, transport, environment.clock(), clientName);
                 })
                 .toList();
+        scheduler = environment.scheduler();
         store = buckets.size() == 1 ? buckets.getFirst() : new StripedObjectStore(buckets, environment.scheduler());
     }
 
@@ -84,8 +88,12 @@ public final class S3Stores implements AutoCloseable {
 
     /** Returns the settings that lose data or leak space. Every bucket must have the small object {@code existingKey}. */
     public List<BucketFinding> inspectBuckets(String existingKey) {
-        return buckets.stream()
-                .flatMap(bucket -> new BucketInspector(bucket).inspectSettings(existingKey).stream())
+        List<CompletableFuture<List<BucketFinding>>> inspections = buckets.stream()
+                .map(bucket -> scheduler.fork(
+                        "inspect-bucket", () -> new BucketInspector(bucket).inspectSettings(existingKey)))
+                .toList();
+        return inspections.stream()
+                .flatMap(inspection -> scheduler.await(inspection).stream())
                 .toList();
     }
 
