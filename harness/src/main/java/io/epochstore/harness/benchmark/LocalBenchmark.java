@@ -48,6 +48,8 @@ public final class LocalBenchmark {
     private static final long START_DELAY_MICROS = 200_000;
     /** Allows for the live log and for garbage. */
     private static final double STORED_PER_RETAINED_BYTE = 1.3;
+    /** How long an expired byte stays in the store, until its whole chunk is truncated, marked and collected. */
+    private static final double RECLAMATION_SECONDS = 60;
 
     private final Workload workload;
     private final Path directory;
@@ -129,8 +131,9 @@ public final class LocalBenchmark {
     /** Page faults on new memory would delay the emulator's responses, so it allocates for the load in advance. */
     private long estimateStoredMb() {
         double runSeconds = workload.warmupSeconds() + workload.durationSeconds();
-        double retainedSeconds =
-                workload.retentionSeconds() == 0 ? runSeconds : Math.min(runSeconds, workload.retentionSeconds());
+        double retainedSeconds = workload.retentionSeconds() == 0
+                ? runSeconds
+                : Math.min(runSeconds, workload.retentionSeconds() + RECLAMATION_SECONDS);
         double freeMb =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getFreeMemorySize()
                         / Workload.BYTES_PER_MB;
