@@ -82,18 +82,16 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
         // A command that one epoch did not apply is pinned again by the next.
         segments.clear();
         writers.clear();
-        // Short loops let the processor overlap the cache misses of consecutive lookups.
+
         for (Append append : appends) {
             writers.add(machine.pinWriter(append.writer(), serial));
-        }
-        for (Append append : appends) {
             segments.add(machine.pinSegment(append.writer().segmentId(), serial));
         }
     }
 
     @Override
     List<Outcome<Long>> apply(StateMachine machine, long serial) {
-        machine.prefetchRows(segments, writers);
+
         List<Outcome<Long>> outcomes = new ArrayList<>(appends.size());
         for (int index = 0; index < appends.size(); index++) {
             Outcome<Long> invalid = invalidByIndex.isEmpty() ? null : invalidByIndex.get(index);

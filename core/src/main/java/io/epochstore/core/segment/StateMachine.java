@@ -11,7 +11,6 @@ import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.log.LogOperation;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -35,9 +34,6 @@ final class StateMachine {
     /** The source of segment ids and writer generations. Sharing it keeps generations unique after a writer expires. */
     private long nextSerial;
 
-    @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the reads of prefetchRows.
-    private long prefetchedSum;
-
     StateMachine(GroupCommit log, int containerId, long epoch, int cachedRowCount) {
         this.log = log;
         this.containerId = containerId;
@@ -59,23 +55,6 @@ final class StateMachine {
 
     void pinName(String name, long commandSerial) {
         names.pin(name, commandSerial);
-    }
-
-    /**
-     * Reads a batch's loaded rows into the processor's cache. The misses of this short loop overlap, whereas {@link #append} would wait for each in turn.
-     */
-    void prefetchRows(
-            List<RowCache.Entry<Long, SegmentState>> segmentRows,
-            List<RowCache.Entry<WriterKey, WriterState>> writerRows) {
-        long sum = 0;
-        for (int index = 0; index < writerRows.size(); index++) {
-            SegmentState segment = segmentRows.get(index).getValue();
-            WriterState writer = writerRows.get(index).getValue();
-            if (segment != null && writer != null) {
-                sum += segment.getLength() + writer.prefetchOffsets();
-            }
-        }
-        prefetchedSum = sum;
     }
 
     boolean hasUnloadedRows() {

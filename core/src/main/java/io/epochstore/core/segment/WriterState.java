@@ -113,11 +113,6 @@ final class WriterState {
         lastActiveTimeMillis = commitTimeMillis;
     }
 
-    /** Reads what {@link #applyAppend} changes, and returns an arbitrary value that depends on it. */
-    long prefetchOffsets() {
-        return generation + (endIndex == 0 ? 0 : offsets[endIndex - 1]);
-    }
-
     long getGeneration() {
         return generation;
     }
