@@ -14,6 +14,9 @@
 
 With these (`0df8bed`), one run of the 60 s outage peaked at 1,701 MB, although the append budget grew from 704 to 960 MiB.
 
+A node touches the first 256 MiB of the region before it joins. That raises an idle node's RSS by as much, and its effect on handoffs has no
+measurement of its own.
+
 The bound is not absolute. Each budget grants one request to an exhausted pool (about 64 MB for compaction and for recovery), and
 bytes that a client's flow-control window already permits still arrive.
 
@@ -24,6 +27,7 @@ bytes that a client's flow-control window already permits still arrive.
 | Best fit with two `TreeMap`s, and reading the usage of Netty's pool at each allocation | 1,121 of 24,975 profile samples on a quarter of fleet-slice. Tree walks miss the cache, and the metric locks every arena | Segregated fit, and one sample for each 4 MiB allocated (`2496b20`) |
 | A larger append budget | It also bounds the heap. With 16-byte appends in an outage, the old generation filled: 25 full collections in 11.7 s | A waiting append is charged at least 2 KiB |
 | Keeping free pages up to the pool's full size | 2,050 MB of RSS under overload on four cores | 15/16 of the pool |
+| Checkpointing only under pressure on the whole node | One busy container reached its share of the budget first, and then waited for the 15 s timer | It checkpoints at half of the budget (`26df156`) |
 | Leaving socket reads in Netty's pool | At 460 MB/s it freed and zeroed chunks continually: 1,077 of 14,052 samples | The region serves all buffers above 32 KiB (`a196043`) |
 
 ## Throughput within the bound
@@ -36,6 +40,12 @@ for it. They landed together, and have no figures of their own.
   found that a subscription which finishes its catch-up assumed that all chunks of the live log are in memory.
 - Under pressure only the container with the most log checkpoints, where every container above an equal share did.
 - A checkpoint's chunks are sized so that their parallel upload takes a ninth of the time in which its log was written.
+
+On `57cddda`, `saturation` fell behind at every offered rate from 900 to 1,500 MB/s, even with a pool of 4 GiB, and used 3.2 of its 4 cores.
+So memory was not the first limit. All client connections were on one event loop, which also paid for the page faults of Netty's pool.
+With both corrected, [1,000 MB/s](../docs/performance.md#highest-rates) mostly hold. Overload lowers the rate to 800, presumably because unread
+streams take memory and checkpoints shrink. At half scale, a pool of 1,500 MiB instead of 640 lowered the node's CPU use from 164% to 150%, and
+earlier checkpoints raised it to 171% (one local run each).
 
 Rejected:
 
