@@ -25,8 +25,7 @@ indications. The S3 transport was replaced in the same period, so the first gain
   joins. Prefetches on a restarted node took 326 to 437 ms before and 281 to 311 ms after; warm nodes need about 150 ms.
   The warm-up loads classes but compiles little, and does not cover gRPC.
 - In `zombie.json`, handoffs to a new node still took up to 1,567 ms, five at once. With a slow start (1, 2, 4 handoffs)
-  and 384 startup GETs, measured together, the worst took 1,002 ms and stalled for 715 ms. Not tried: an ahead-of-time
-  cache, and delaying the inherited log's checkpoint until the clients' backlog is acknowledged.
+  and 384 startup GETs, measured together, the worst took 1,002 ms and stalled for 715 ms.
 - **Without a hint**, the first journal round now probes every 32nd slot instead of exponential offsets: 10 round trips
   and 951 requests in the worst stopped-owner case, against 11 and 896.
 - Not built: sealing while the log drains. An owner's seal states that all earlier slots are committed.
@@ -37,3 +36,57 @@ indications. The S3 transport was replaced in the same period, so the first gain
 the signal, so `zombie.json` reported 2,468 ms, although the figure is defined from SIGKILL. It now counts from the signal,
 which gives about 1,428 ms for that run (computed from its slowest appends, not rerun) and about 140 ms less for a plain
 kill. The system did not become faster, and `ackMaxMs` keeps the whole latency.
+
+A planned stall of 1,053 ms in `history.json` belonged to a container whose new owner was killed as a move ended. A stall is
+the worst latency until 5 s after the container serves, with no exception for another fault, so that attribution is right and
+was kept. `longestPlannedStalls` now names the container and the second, which makes such an overlap visible.
+
+## Handoffs to a new JVM
+
+Temporary timestamps split a handoff between warm nodes into about 80 ms for the last commit, 40 for the seals, 60 for reading
+them, 30 for the claim, 15 for loading rows and 110 for the first commit. A new node differed mainly after the claim: it
+replayed the live log for every writer in interpreted code.
+
+Each row is one local run with four restarts, two nodes and two containers of 6 MB/s, all on 4 cores. The third and fourth were
+invalid, since the emulator lagged. Each row includes those above it, and the last two also unrelated changes.
+
+| Variant | Claim to first PUT on the new node, ms | Worst planned stall, ms |
+|---|---|---|
+| Start | 115, 118, 174, 210 | 1,036 |
+| Inherited log checkpointed after the first commit; a second prefetch if the journal grew | 93, 104, 116, 148 | 956 |
+| In-process warm-up with 300 writers and four handoffs | 63, 86, 92, 116 | 675 |
+| AOT cache (with a profiler attached) | 13, 20, 21, 33 | 552 |
+| `AOTCompileEagerly` | 20, 37, 39, 52 | 895 |
+
+The cache gained more than the warm-up, which does not cover gRPC. Both stay: the warm-up needs no installation step, and it
+initializes the classes whose methods the JVM then compiles from the cached profiles. The cache with the old, small warm-up has
+only one run, on an overloaded setup (worst stall 892 ms against 1,238).
+
+`rolling-restart.json` on an idle machine, three variants at once on 10 cores each:
+
+| Variant | Planned stall p50, p99 (seed 1) | The same (seed 2) | Takeover p99 |
+|---|---|---|---|
+| Warm-up only | 440, 720 | | 768 |
+| AOT cache | 398, 570 | 402, 786 | 642, 708 |
+| **With `AOTCompileEagerly` and `SkipTier2IfPossible`** | 439, 611 | 342, 540 (invalid) | 962, 682 |
+| The same with [medium inlining limits](jvm-options.md) | | 382, 543 | 1,165 |
+
+The target of 500 ms is still missed. These runs cannot rank the last three rows, so CPU time decided. Several of the longest
+stalls began in a drain, when a node hands over all its containers at once. Compiler threads took about half of a new node's CPU
+time in the 1.2 s after its first claim (without eager compilation).
+
+Not built: passing the seals' content in the handoff response, which saves a round trip but changes the safety argument.
+
+## Read-ahead after a move
+
+On separate machines, readers that caught up after a move delayed the new owner's PUTs by seconds. `ReadAheadThrottle` halves
+the node's read-ahead while commits are slow. In `LongReadTest`, where one reader saturates a simulated link, the median append
+fell from 1,100 to 325 ms and the p90 from 1,150 to 450 ms, and the read took as long as before. The p99 barely changed (1,175 to
+1,050 ms), since the throttle acts only after slow commits. It has no comparison on a real network. A store whose commits always take
+over 300 ms gets a sixteenth of the read-ahead.
+
+## Catch-up readers
+
+`catchUpMBpsPerReader` rose from 6.9 to 9.4 in `history.json` after a change of the harness, not of the read path. It had requested
+each segment's state between the lookup and the read, and had applied the rate limit to each part separately. The rest is
+two store round trips for 1.1 MB.

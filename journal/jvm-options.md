@@ -29,7 +29,57 @@ The inlining limits of B and huge pages were adopted. The second table is within
 - Lower thresholds were expected to move compilation into the warmup. They made many more methods eligible instead.
 - Higher thresholds leave methods in profiling code, which costs more than compiling them.
 - `TieredStopAtLevel=1` gained nothing: 73.3 against 71.6, on contended cores.
-- The gain of the inlining limits shrank from 16% to 6% once the signer and the append path had less code. Their cost to a node that
-  has run for hours was not measured.
+- The gain of the inlining limits shrank from 16% to 6% once the signer and the append path had less code.
 
-An AOT cache and other garbage collectors were not tried. The parallel collector takes about 2% of the CPU time.
+## AOT cache
+
+Each row is one pair of quarter slices that ran at the same time on 4 cores. Compare within a row only. "Eager" is
+`AOTCompileEagerly` with `SkipTier2IfPossible`.
+
+| A | B | MB per CPU-second: A, B | Compiler seconds in the window: A, B |
+|---|---|---|---|
+| No cache | Cache | 157.6, 171.4 | |
+| Cache without profiles | Cache | 142.2, 156.0 (both invalid) | |
+| Cache | **Eager** | 170.8, 173.8 | |
+| Cache, logging compilations | **Eager** | 160.6, 167.4 | 2.1, 1.3 |
+| `SkipTier2IfPossible` alone | **Eager** | 162.2 (invalid), 168.2 | 1.7, 1.2 |
+| No cache | **Eager**, both at c0c3c10 | 158.3, 170.9 | 2.7, 1.3 |
+
+The gain comes from the profiles, with which few methods pass through the slow profiling tier. Compilers now take about 8% of the
+window's CPU time, against 15% without the cache. Part of that work is not saved, but done at start-up, before the window. A node
+that has run for hours gains nothing.
+
+- The cache depends on the exact JDK build, so it is created at installation and not shipped. Training in every build would
+  add over a minute, so a checkout trains before its first local benchmark.
+- **Bug:** training failed about every second time. Both nodes had one output name, and the node that started later replaced
+  the other's file.
+- The first training was an ordinary benchmark with a restart. It took 94 s on 4 cores, and missed the settling. The command takes 73 s.
+- picocli's class files are too old for the cache, and the command classes that depend on them are excluded too.
+
+## What the inlining limits cost
+
+The limits are `FreqInlineSize`, `InlineSmallCode` and `MaxInlineLevel`. All variants compile eagerly, and each cell is one run.
+
+| Figure | **50, 500, 5** | 120, 1000, 9 | JVM defaults |
+|---|---|---|---|
+| Quarter slice, MB per CPU-second (two pairs) | 171.7; 162.6 | 170.0 (first pair) | 117.7 (second pair) |
+| Its CPU seconds outside compilers and collector | 14.8; 15.3 | 14.0 | 15.0 |
+| A quarter of `small-appends` for 30 s, appends per CPU-second | 164,586 | 178,536 | 153,620 |
+| `saturation` at 450 MB/s, MB per CPU-second (invalid: the generator was late) | 246 | 254 | 229 |
+
+The second row estimates the cost to a long-running node at 2 to 6%. A pair without eager compilation gave 14% (16.1 against
+14.1 s). The medium limits look better for CPU time, but their one [rolling restart](handoff-latency.md) had a takeover of
+1,165 ms, so they await more runs.
+
+## Garbage collector
+
+| Collector | MB per CPU-second, against the parallel collector beside it | Peak RSS, MB |
+|---|---|---|
+| Serial | 152.6 against 152.9 | 1,033 against 1,161 |
+| G1 | 152.8 against 149.8 | 1,208 against 1,027 |
+| ZGC (neither with the cache, which ZGC cannot use) | 122.6 against 136.7 | 1,381 against 1,074 |
+
+The parallel collector stays. The serial one gained 2% on the quarter of `small-appends`, but raised `ackP999Ms` from 368 to 423.
+
+`AlwaysPreTouch` moves the heap's page faults to start-up, for virtual machines on which they cost seconds per GB. It makes about
+300 MB resident that a lightly loaded node would not use. Its own gain was not measured.

@@ -32,6 +32,20 @@ Found by reading the code. The rotation listed one epoch per page, two pages eve
 epochs per container in that time. It now lists the container's prefix, so its pages are full. Each step also lists the
 system segments of the current epoch, where a late duplicate PUT used to wait for a whole rotation.
 
+## RSS growth is not a leak
+
+Native memory tracking and `/proc/PID/smaps` of one node in the 90-minute run, in MiB:
+
+| Minute | JVM, committed | Heap, resident | `RegionAllocator`, resident | RSS |
+|---|---|---|---|---|
+| 7 | 662 | 208 | 164 | 610 |
+| 34 | 665 | 216 | 260 | 731 |
+| 61 | 667 | 218 | 284 | 764 |
+| 88 | 667 | 218 | 284 | 765 |
+
+The region keeps every page that it has used, so RSS rises in steps with each new peak of live buffers. The old generation
+was a wrong guess: everything outside the region grew by 35 MiB, and by 1 MiB in the last 27 minutes.
+
 ## Left unchanged
 
 - **Dead space in packs.** It is bounded by an hour of ingest, which is negligible against two years of retention.
@@ -45,4 +59,6 @@ system segments of the current epoch, where a late duplicate PUT used to wait fo
 |---|---|
 | f8b451a | Aborted at 15 minutes: other jobs exhausted the machine's memory, and the kernel killed the emulator. It showed the heap growth |
 | de44623 | Stopped in its first minute, to include the eviction |
-| de44623 with 95d9a12, 9208262 and 552700d applied | Passed: see [performance.md](../docs/performance.md#soak) |
+| de44623 with 95d9a12, 9208262 and 552700d applied | Passed, but ended at 50 minutes, before the first full chunk expired |
+| 9e07973 | Passed 90 minutes, with the emulator on disk: see [performance.md](../docs/performance.md#soak) |
+| About 0204081 | Passed 50 minutes with 60 segments. On overloaded cores, its planned stall had a p50 of 312 and a p99 of 583 ms |

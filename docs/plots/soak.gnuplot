@@ -5,8 +5,8 @@ set datafile separator comma
 set multiplot layout 4,2
 set grid
 set key below horizontal samplen 1
-set xrange [0:50]
-set xtics format "%g min"
+set xrange [0:90]
+set xtics 15 format "%g min"
 set yrange [0:*]
 set lmargin 8
 set style data lines
