@@ -285,8 +285,12 @@ class CommandEndToEndTest {
                 HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
                     try (exchange) {
                         exchange.getRequestBody().readAllBytes();
-                        exchange.sendResponseHeaders(200, clusterRecord.length);
-                        exchange.getResponseBody().write(clusterRecord);
+                        if (exchange.getRequestMethod().equals("PUT")) {
+                            exchange.sendResponseHeaders(200, -1);
+                        } else {
+                            exchange.sendResponseHeaders(200, clusterRecord.length);
+                            exchange.getResponseBody().write(clusterRecord);
+                        }
                     }
                 });
         store.start();
