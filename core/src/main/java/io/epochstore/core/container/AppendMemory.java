@@ -56,7 +56,8 @@ final class AppendMemory {
     /** Returns the container that should checkpoint now, or empty if there is no pressure. */
     Optional<LogHolder> selectForCheckpoint(LogHolder caller) {
         // One of several containers is refused at three quarters of the budget, before it causes pressure by itself.
-        if (holders.size() > 1 && 2 * caller.getBufferedBytes() >= budget.getCapacityBytes()) {
+        long callerBytes = caller.getBufferedBytes();
+        if (holders.size() > 1 && callerBytes > 0 && 2 * callerBytes >= budget.getEffectiveCapacityBytes()) {
             return Optional.of(caller);
         }
         LogHolder largest = null;

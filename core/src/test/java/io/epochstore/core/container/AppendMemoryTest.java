@@ -3,6 +3,7 @@ package io.epochstore.core.container;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.MemoryPool;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,15 +18,29 @@ class AppendMemoryTest {
         public void schedulePressureCheck() {}
     }
 
+    /** Either the budget or the pool limits appends to about 1,000 bytes. */
     @ParameterizedTest
-    @CsvSource({"400, false", "740, true"})
-    void onlyBusyContainerCheckpointsBeforeItsShareIsExhausted(long bufferedBytes, boolean checkpointExpected) {
-        var memory = new AppendMemory(new MemoryPool(10_000, () -> 0).createBudget(1_000, MemoryPool.Priority.LOW));
+    @CsvSource({"10000, 1000, 400, false", "10000, 1000, 740, true", "1344, 10000, 400, false", "1344, 10000, 740, true"
+    })
+    void onlyBusyContainerCheckpointsBeforeItsShareIsExhausted(
+            long poolBytes, long budgetBytes, long bufferedBytes, boolean checkpointExpected) {
+        var memory =
+                new AppendMemory(new MemoryPool(poolBytes, () -> 0).createBudget(budgetBytes, MemoryPool.Priority.LOW));
         memory.addHolder(new FixedHolder(0));
         var busy = new FixedHolder(bufferedBytes);
         memory.addHolder(busy);
         assertThat(memory.getBudget().tryAcquire(bufferedBytes, 0)).isTrue();
 
         assertThat(memory.selectForCheckpoint(busy).isPresent()).isEqualTo(checkpointExpected);
+    }
+
+    @Test
+    void containerWithoutLogIsNotSelectedWhileThePoolIsOverdrawn() {
+        var memory = new AppendMemory(new MemoryPool(1_000, () -> 1_000).createBudget(1_000, MemoryPool.Priority.LOW));
+        var idle = new FixedHolder(0);
+        memory.addHolder(idle);
+        memory.addHolder(new FixedHolder(0));
+
+        assertThat(memory.selectForCheckpoint(idle)).isEmpty();
     }
 }
