@@ -71,4 +71,7 @@ A node whose inbound link alone is slow has fast commits, and is not detected.
 - A CPU-starved 600-node simulation placed all containers on its first three nodes. Hundreds of joining nodes then requested
   handoffs at once, 1,750 calls timed out, and two owners were failed over. Balancing now takes at most 64 from a node at a time.
   The catch-up period also postponed the moves of idle containers, which failed the simulation's idle phase; it now needs a load.
+- The next two runs of that simulation failed in the rolling restart. Successive standbys went silent and were failed over, in order
+  of admission, until the process had no file descriptors left. A new standby opened 600 connections on the thread that sends
+  its heartbeats. It now opens 64 a tick.
 - 60 processes on one machine showed one fault: the exit of every drained node was logged as a failover.

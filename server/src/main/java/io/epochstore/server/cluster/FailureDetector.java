@@ -24,6 +24,12 @@ import java.util.concurrent.Executor;
 final class FailureDetector {
     static final int SILENCE_TICKS = 10;
 
+    /**
+     * A new standby that connected to hundreds of peers at once would miss its own heartbeats. Its failover would make
+     * the next member a standby, and so on.
+     */
+    static final int MAX_NEW_PEERS_PER_TICK = 64;
+
     /** Extra time for the first heartbeat, which includes connection setup and class loading. */
     private static final int STARTUP_TICKS = 15;
 
@@ -39,6 +45,7 @@ final class FailureDetector {
     private final Executor executor;
     private final Runnable onChange;
     private final Map<Long, PeerMonitor> monitors = new HashMap<>();
+    private int newPeerCountInTick;
 
     /** Creates a detector that runs {@code onChange} when a peer's health or a state in its heartbeat changes. */
     FailureDetector(HeartbeatTransport transport, Executor executor, Runnable onChange) {
@@ -52,10 +59,12 @@ final class FailureDetector {
         return monitor == null ? PeerHealth.Missing.UNKNOWN : monitor.health;
     }
 
+    /** Monitors only {@code peers}. New ones beyond {@link #MAX_NEW_PEERS_PER_TICK} wait for a call in a later tick. */
     void setMonitoredPeers(List<Member> peers) {
         Set<Long> obsolete = new HashSet<>(monitors.keySet());
         for (Member peer : peers) {
-            if (!obsolete.remove(peer.getIncarnation())) {
+            if (!obsolete.remove(peer.getIncarnation()) && newPeerCountInTick < MAX_NEW_PEERS_PER_TICK) {
+                newPeerCountInTick++;
                 var monitor = new PeerMonitor(peer);
                 monitors.put(peer.getIncarnation(), monitor);
                 monitor.openStream();
@@ -66,6 +75,7 @@ final class FailureDetector {
     }
 
     void onTick() {
+        newPeerCountInTick = 0;
         List<PeerMonitor> alive = monitors.values().stream()
                 .filter(monitor -> monitor.health instanceof PeerHealth.Alive)
                 .toList();

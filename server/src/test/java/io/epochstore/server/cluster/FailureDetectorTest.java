@@ -95,6 +95,20 @@ class FailureDetectorTest {
     }
 
     @Test
+    void connectionsToManyNewPeersAreSpreadOverTicks() {
+        int limit = FailureDetector.MAX_NEW_PEERS_PER_TICK;
+        List<Member> peers = IntStream.rangeClosed(1, 3 * limit)
+                .mapToObj(incarnation ->
+                        Member.newBuilder().setIncarnation(incarnation).build())
+                .toList();
+        for (int tick = 1; tick <= 3; tick++) {
+            detector.setMonitoredPeers(peers);
+            assertThat(streams).hasSize(tick * limit);
+            detector.onTick();
+        }
+    }
+
+    @Test
     void partitionedObserverSuspectsAllPeersInOneTick() {
         detector.onTick();
         detector.setMonitoredPeers(Stream.of(PEER, PEER + 1)
