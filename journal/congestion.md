@@ -73,5 +73,6 @@ A node whose inbound link alone is slow has fast commits, and is not detected.
   The catch-up period also postponed the moves of idle containers, which failed the simulation's idle phase; it now needs a load.
 - The next two runs of that simulation failed in the rolling restart. Successive standbys went silent and were failed over, in order
   of admission, until the process had no file descriptors left. A new standby opened 600 connections on the thread that sends
-  its heartbeats. It now opens 64 a tick.
+  its heartbeats. It now opens 64 a tick, and the one run since then passed. In that run, the controller's silence stalled
+  appends for 6.3 s, against 3.2 s before all these changes.
 - 60 processes on one machine showed one fault: the exit of every drained node was logged as a failover.
