@@ -54,3 +54,23 @@ Rejected:
 - **Publishing the small checkpoints of memory pressure together.** Publication took 5% of the samples under overload. But a quarter
   of `saturation` gave 171.9 MB per CPU-second with it and 172.9 without (one local run each), and it failed the memory limit of
   `OutageAndOverloadTest`, so it was not committed.
+
+## Open: the move of `hot-container`
+
+On a quiet machine the move stalled appends for 3,484 ms, against 736 ms in one run before this work. The cause is not established. In each
+long stall, a node's RSS reached about 1,900 MB, so the new owner probably exhausts its append budget while it reads back the inherited log.
+Its first touch of that memory and its cold compiled code both slow it down.
+
+Shortened local runs on 6 cores of a heavily loaded machine, without AOT caches; some were flagged invalid:
+
+| Variant | Stall, ms |
+|---|---|
+| Before this work (`9e07973`) | 4,899, 2,755 |
+| Current | 5,136, 7,438, 3,267, 1,505 |
+| Checkpoints of at most 64 MB instead of 128 | 5,386 |
+| `recovery-memory` of 320 MiB | 4,039 |
+| A fixed commit interval of 100 ms | 5,018 |
+| 24 unpublished checkpoints instead of 8 | 867, 1,023, 3,330 |
+
+The last row is the most promising: inherited checkpoints take most of the 8 slots, although later uploads could free memory. Only its last two
+runs alternated with the last two of the current code, and those pairs disagree, so it was not adopted.
