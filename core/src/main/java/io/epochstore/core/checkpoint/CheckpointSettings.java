@@ -18,7 +18,7 @@ public record CheckpointSettings(
     private static final int LOG_BYTES_LIMIT = 128_000_000;
 
     public static final CheckpointSettings DEFAULT =
-            new CheckpointSettings(LOG_BYTES_LIMIT, 128, Duration.ofSeconds(15), 2_000_000, 24);
+            new CheckpointSettings(LOG_BYTES_LIMIT, 128, Duration.ofSeconds(15), 2_000_000, 8);
 
     public CheckpointSettings {
         checkArgument(
