@@ -2,6 +2,7 @@ package io.epochstore.verifier.recorder;
 
 import io.epochstore.harness.task.TaskGroup;
 import io.epochstore.harness.task.Tasks;
+import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.verifier.history.HistoryFile;
 import io.epochstore.verifier.history.Payload;
 import io.epochstore.verifier.history.Request;
@@ -24,6 +25,13 @@ final class Writers {
     private static final int MAX_PIPELINE_DEPTH = 8;
     private static final int MAX_WORD_COUNT = 8192;
     private static final int LARGE_WORD_COUNT = 150_000;
+
+    /** This many payloads average 3.3 MB, and a writer changes its connection at 2 MiB of unacknowledged appends. */
+    private static final int BULK_PIPELINE_DEPTH = 512;
+
+    /** Exceeds a writer's window, so that a resend needs the oldest offset that a node keeps. */
+    private static final int FULL_PIPELINE_DEPTH = ProtocolLimits.MAX_UNACKNOWLEDGED_APPENDS + 100;
+
     private static final Duration RESEND_INTERVAL = Duration.ofMillis(500);
 
     private final HistoryFile history;
@@ -119,8 +127,13 @@ final class Writers {
     }
 
     private List<Payload> createBatch(RandomGenerator random) {
+        if (random.nextInt(500) == 0) {
+            return Stream.generate(() -> new Payload(lastPayloadId.incrementAndGet(), Payload.WORD_BYTES))
+                    .limit(FULL_PIPELINE_DEPTH)
+                    .toList();
+        }
         return Stream.generate(() -> createPayload(random))
-                .limit(1 + random.nextLong(MAX_PIPELINE_DEPTH))
+                .limit(random.nextInt(50) == 0 ? BULK_PIPELINE_DEPTH : 1 + random.nextLong(MAX_PIPELINE_DEPTH))
                 .toList();
     }
 

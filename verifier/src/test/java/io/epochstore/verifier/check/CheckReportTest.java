@@ -168,6 +168,12 @@ class CheckReportTest {
     }
 
     @Test
+    void detectsOmittedOffset() {
+        addAppend(3, DONE);
+        assertViolates(AppendsApplyExactlyOnce.class, "omits an offset");
+    }
+
+    @Test
     void detectsSkippedSequence() {
         addAppend(4, new Result.Offset(28));
         assertViolates(AppendsApplyExactlyOnce.class, "expected sequence 3");
