@@ -11,6 +11,7 @@ import io.epochstore.harness.trace.Interval;
 import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.trace.Violations;
 import io.epochstore.harness.workload.Fault;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,8 +25,7 @@ public final class FaultDriver implements AutoCloseable {
     /** Counts only the attempts whose target no concurrent fault affected. */
     private static final int MAX_MOVE_ATTEMPTS = 3;
 
-    /** A node accepts containers only once the controller has admitted it, which follows the end of its fault. */
-    private static final long REJOIN_MICROS = 5_000_000;
+    private static final Duration MOVE_RETRY_DELAY = Duration.ofMillis(100);
     /** An unplanned takeover this soon after an externally injected node failure is attributed to it. */
     private static final double ATTRIBUTION_SECONDS = 15;
 
@@ -106,21 +106,37 @@ public final class FaultDriver implements AutoCloseable {
                 return;
             }
             long startMicros = RunClock.readMicros();
-            String description = "container " + move.containerId() + " to " + move.targetNodeId();
-            try (var _ = log.startFault(fault.type(), description, List.of(move.containerId()))) {
-                context.admin()
-                        .moveContainer(move.containerId(), move.targetNodeId())
-                        .get();
-                context.monitor().pollNode(move.targetNodeId());
-                return;
+            try {
+                if (tryMoveContainer(fault, move)) {
+                    return;
+                }
             } catch (ExecutionException e) {
-                if (!targets.wasFaultedSince(move.targetNodeId(), startMicros - REJOIN_MICROS)
-                        && ++failureCount == MAX_MOVE_ATTEMPTS) {
+                if (!targets.wasFaultedSince(move.targetNodeId(), startMicros) && ++failureCount == MAX_MOVE_ATTEMPTS) {
                     throw e;
                 }
             } finally {
                 targets.releaseMove(move);
             }
+            Thread.sleep(MOVE_RETRY_DELAY);
+        }
+    }
+
+    /** Returns false, and requests no move, if the target awaits admission. */
+    private boolean tryMoveContainer(Fault fault, TargetSelector.Move move)
+            throws InterruptedException, ExecutionException {
+        String nodeId = move.targetNodeId();
+        if (NodeAdmission.isPending(
+                context.admin().getTopology().get(),
+                nodeId,
+                targets.getMicrosSinceFault(nodeId),
+                log.getMicrosSinceClusterFault())) {
+            return false;
+        }
+        String description = "container " + move.containerId() + " to " + nodeId;
+        try (var _ = log.startFault(fault.type(), description, List.of(move.containerId()))) {
+            context.admin().moveContainer(move.containerId(), nodeId).get();
+            context.monitor().pollNode(nodeId);
+            return true;
         }
     }
 

@@ -76,6 +76,12 @@ final class TargetSelector {
         return reservedNodeIds.contains(nodeId) || releaseMicrosByNodeId.getOrDefault(nodeId, 0L) >= startMicros;
     }
 
+    /** Returns the time since the last fault of {@code nodeId} ended, or the maximum value if none has. */
+    synchronized long getMicrosSinceFault(String nodeId) {
+        Long releaseMicros = releaseMicrosByNodeId.get(nodeId);
+        return releaseMicros == null ? Long.MAX_VALUE : RunClock.readMicros() - releaseMicros;
+    }
+
     /** Reserves a container of a healthy node, and chooses another healthy node for it. */
     synchronized Optional<Move> reserveMove(Fault fault) throws InterruptedException {
         Optional<Move> move = awaitTarget(() -> {
