@@ -50,8 +50,8 @@ final class ZooKeeperCommand implements Callable<Integer> {
         }
         try (EmbeddedZooKeeper server = EmbeddedZooKeeper.start(address, dataDirectory, ensemble, identity)) {
             System.out.println("ready " + server.getAddress());
-            Thread.currentThread().join();
-            return 0;
+            server.awaitTermination();
+            throw new IOException("the ZooKeeper server on " + server.getAddress() + " stopped; see its log");
         }
     }
 }

@@ -1,12 +1,10 @@
 package io.epochstore.server;
 
-import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import io.epochstore.runtime.network.LoopbackPorts;
 import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,13 +24,11 @@ final class TestEnsemble implements AutoCloseable {
     private final Map<Integer, EmbeddedZooKeeper> servers = new ConcurrentHashMap<>();
     private Path directory;
 
-    TestEnsemble(Path directory, int serverCount) throws IOException {
+    TestEnsemble(Path directory, int serverCount) {
         this.directory = directory;
-        try (Closer sockets = Closer.create()) {
-            for (int index = 0; index < serverCount; index++) {
-                addresses.add(HostAndPort.fromParts(HOST, reservePort(sockets)));
-                quorumAddresses.add(HOST + ":" + reservePort(sockets) + ":" + reservePort(sockets));
-            }
+        for (int index = 0; index < serverCount; index++) {
+            addresses.add(HostAndPort.fromParts(HOST, LoopbackPorts.findFreePort()));
+            quorumAddresses.add(HOST + ":" + LoopbackPorts.findFreePort() + ":" + LoopbackPorts.findFreePort());
         }
         startServers();
     }
@@ -70,12 +66,7 @@ final class TestEnsemble implements AutoCloseable {
         servers.keySet().forEach(this::stopServer);
     }
 
-    private static int reservePort(Closer sockets) throws IOException {
-        return sockets.register(new ServerSocket(0, 1, InetAddress.ofLiteral(HOST)))
-                .getLocalPort();
-    }
-
-    /** A server starts only once it has a quorum, so all start concurrently. */
+    /** Starts all servers concurrently. */
     private void startServers() {
         IntStream.range(0, addresses.size())
                 .mapToObj(index -> CompletableFuture.runAsync(

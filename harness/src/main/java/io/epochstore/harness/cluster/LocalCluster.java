@@ -1,5 +1,6 @@
 package io.epochstore.harness.cluster;
 
+import io.epochstore.runtime.network.LoopbackPorts;
 import io.grpc.InsecureChannelCredentials;
 import java.net.URI;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package io.epochstore.harness.cluster;
 
 import com.google.common.net.InetAddresses;
+import io.epochstore.runtime.network.LoopbackPorts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -2,27 +2,22 @@ package io.epochstore.server.zookeeper;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.epochstore.server.security.TlsIdentity;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.CompletionException;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
-import org.apache.zookeeper.server.embedded.ExitHandler;
-import org.apache.zookeeper.server.embedded.ZooKeeperServerEmbedded;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 
 /** A ZooKeeper server in this JVM: standalone, or one member of an ensemble. */
 public final class EmbeddedZooKeeper implements AutoCloseable {
-    /** An ensemble member starts only when it has joined a quorum. */
-    private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(10);
-
-    private final ZooKeeperServerEmbedded server;
+    private final ServerRunner server;
     private final HostAndPort address;
 
     /**
@@ -51,34 +46,34 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         }
     }
 
-    private EmbeddedZooKeeper(ZooKeeperServerEmbedded server, HostAndPort address) {
+    private EmbeddedZooKeeper(ServerRunner server, HostAndPort address) {
         this.server = server;
         this.address = address;
     }
 
     /**
-     * Starts a server on {@code bindAddress}, whose port may be 0, and returns when it serves.
+     * Starts a server on {@code bindAddress}, whose port may be 0, and returns when it listens. An ensemble member
+     * serves only once it has joined a quorum.
      *
      * @param identity if present, every port requires mutual TLS. ZooKeeper keeps this in system properties.
+     * @throws IOException as soon as the server fails to start, such as for a port in use or a corrupt snapshot
      */
     public static EmbeddedZooKeeper start(
             HostAndPort bindAddress, Path dataDirectory, Ensemble ensemble, Optional<TlsIdentity> identity)
             throws IOException {
-        HostAndPort address = resolveFreeAddress(bindAddress);
         Path stateDirectory = Files.createDirectories(dataDirectory.resolve("data"));
         if (!ensemble.servers().isEmpty()) {
             Files.writeString(stateDirectory.resolve("myid"), Integer.toString(ensemble.serverId()));
         }
         try {
-            ZooKeeperServerEmbedded server = ZooKeeperServerEmbedded.builder()
-                    .baseDir(dataDirectory)
-                    .configuration(createConfiguration(address, ensemble, identity))
-                    .exitHandler(ExitHandler.LOG_ONLY)
-                    .build();
-            server.start(STARTUP_TIMEOUT.toMillis());
-            return new EmbeddedZooKeeper(server, address);
-        } catch (Exception failure) {
-            throw new IOException("ZooKeeper did not start on " + address + ": " + failure, failure);
+            var config = new QuorumPeerConfig();
+            config.parseProperties(createConfiguration(bindAddress, stateDirectory, ensemble, identity));
+            var server = new ServerRunner(config);
+            int port = server.startServer().join();
+            return new EmbeddedZooKeeper(server, HostAndPort.fromParts(bindAddress.getHost(), port));
+        } catch (QuorumPeerConfig.ConfigException | IllegalArgumentException | CompletionException failure) {
+            throw new IOException(
+                    "ZooKeeper did not start on " + bindAddress + ": " + Throwables.getRootCause(failure), failure);
         }
     }
 
@@ -86,24 +81,20 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         return address;
     }
 
-    @Override
-    public void close() {
-        server.close();
+    /** Blocks until the server stops, because it was closed or has failed. */
+    public void awaitTermination() throws InterruptedException {
+        server.awaitTermination();
     }
 
-    /** Binds the address once, to choose an ephemeral port and to report a port in use before the server starts. */
-    private static HostAndPort resolveFreeAddress(HostAndPort address) throws IOException {
-        try (var socket = new ServerSocket()) {
-            socket.bind(new InetSocketAddress(address.getHost(), address.getPort()));
-            return HostAndPort.fromParts(address.getHost(), socket.getLocalPort());
-        } catch (IOException failure) {
-            throw new IOException("cannot listen on " + address + ": " + failure.getMessage(), failure);
-        }
+    @Override
+    public void close() {
+        server.stopServer();
     }
 
     private static Properties createConfiguration(
-            HostAndPort address, Ensemble ensemble, Optional<TlsIdentity> identity) {
+            HostAndPort address, Path stateDirectory, Ensemble ensemble, Optional<TlsIdentity> identity) {
         var configuration = new Properties();
+        configuration.setProperty("dataDir", stateDirectory.toAbsolutePath().toString());
         String portKey = identity.isPresent() ? "secureClientPort" : "clientPort";
         configuration.setProperty(portKey + "Address", address.getHost());
         configuration.setProperty(portKey, Integer.toString(address.getPort()));

@@ -1,6 +1,7 @@
-package io.epochstore.harness.cluster;
+package io.epochstore.runtime.network;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
@@ -12,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>The ports lie below the kernel's ephemeral range. A port obtained by binding port 0 lies within it, so an outgoing
  * connection can take that port while the process is down.
  */
-final class LoopbackPorts {
+public final class LoopbackPorts {
     private static final int FIRST_PORT = 12_000;
     private static final int PORT_COUNT = 20_000;
     private static final int MAX_ATTEMPTS = 100;
@@ -23,14 +24,15 @@ final class LoopbackPorts {
 
     private LoopbackPorts() {}
 
-    static int findFreePort() {
+    /** Returns a port that was free during the call. It is not reserved against other processes. */
+    public static int findFreePort() {
         for (int attempt = 1; ; attempt++) {
             int port = FIRST_PORT + NEXT_INDEX.getAndIncrement() % PORT_COUNT;
             try (var socket = new ServerSocket(port, /* backlog= */ 1, InetAddress.getLoopbackAddress())) {
                 return socket.getLocalPort();
             } catch (IOException e) {
                 if (attempt == MAX_ATTEMPTS) {
-                    throw new ClusterException(
+                    throw new UncheckedIOException(
                             "cannot bind any of the " + attempt + " loopback ports up to " + port, e);
                 }
             }

@@ -1,0 +1,99 @@
+package io.epochstore.server.zookeeper;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.ServerConfig;
+import org.apache.zookeeper.server.ZooKeeperServerMain;
+import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a ZooKeeper server once, on its own thread. Thread-safe after the server has started.
+ *
+ * <p>ZooKeeper's {@code ZooKeeperServerEmbedded} only logs an exception of that thread, so its caller waits for the
+ * whole start-up timeout and never receives the cause. See journal/hung-test.md.
+ */
+final class ServerRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerRunner.class);
+
+    private final QuorumPeerConfig config;
+    private final CompletableFuture<Integer> boundPort = new CompletableFuture<>();
+    private final StandaloneServer standaloneServer = new StandaloneServer();
+    private final EnsembleMember ensembleMember = new EnsembleMember();
+    private final Thread thread = Thread.ofPlatform().name("zookeeper-server").unstarted(this::runServer);
+
+    ServerRunner(QuorumPeerConfig config) {
+        this.config = config;
+    }
+
+    /** Completes with the client port when the server listens, or with the exception that prevented its start. */
+    CompletableFuture<Integer> startServer() {
+        ServiceUtils.setSystemExitProcedure(ServiceUtils.LOG_ONLY);
+        thread.start();
+        return boundPort;
+    }
+
+    void awaitTermination() throws InterruptedException {
+        thread.join();
+    }
+
+    /** Closing the implementation that never ran has no effect. */
+    void stopServer() {
+        standaloneServer.close();
+        ensembleMember.close();
+    }
+
+    private void runServer() {
+        var snapshotPurger = new DatadirCleanupManager(
+                config.getDataDir(), config.getDataLogDir(), config.getSnapRetainCount(), config.getPurgeInterval());
+        try {
+            snapshotPurger.start();
+            if (config.isDistributed()) {
+                ensembleMember.runFromConfig(config);
+            } else {
+                var serverConfig = new ServerConfig();
+                serverConfig.readFrom(config);
+                standaloneServer.runFromConfig(serverConfig);
+            }
+            boundPort.completeExceptionally(new IOException("the server stopped before it listened"));
+        } catch (IOException | AdminServerException | RuntimeException | Error failure) {
+            if (!boundPort.completeExceptionally(failure)) {
+                LOG.error("The ZooKeeper server failed", failure);
+            }
+            stopServer();
+        } finally {
+            snapshotPurger.shutdown();
+        }
+    }
+
+    private void publishPort(int plaintextPort, int securePort) {
+        boundPort.complete(config.getSecureClientPortAddress() == null ? plaintextPort : securePort);
+    }
+
+    private final class StandaloneServer extends ZooKeeperServerMain {
+        @Override
+        protected void serverStarted() {
+            publishPort(getClientPort(), getSecureClientPort());
+        }
+    }
+
+    private final class EnsembleMember extends QuorumPeerMain {
+        @Override
+        protected QuorumPeer getQuorumPeer() throws SaslException {
+            return new QuorumPeer() {
+                @Override
+                public synchronized void start() {
+                    super.start();
+                    publishPort(getClientPort(), getSecureClientPort());
+                }
+            };
+        }
+    }
+}
