@@ -38,6 +38,10 @@
     <protobuf.version>4.36.2</protobuf.version>
     <slf4j.version>2.0.20</slf4j.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
+    <!-- JUnit's timeouts interrupt a method. The timeout of a module's JVM also ends uninterruptible waits. -->
+    <test.lifecycleTimeoutSeconds>180</test.lifecycleTimeoutSeconds>
+    <test.methodTimeoutSeconds>300</test.methodTimeoutSeconds>
+    <test.jvmTimeoutSeconds>600</test.jvmTimeoutSeconds>
   </properties>
 
   <dependencyManagement>
@@ -275,6 +279,14 @@
           <argLine>-Xmx4g -Djdk.trackAllThreads=false --add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <forkedProcessTimeoutInSeconds>${test.jvmTimeoutSeconds}</forkedProcessTimeoutInSeconds>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.timeout.testable.method.default = ${test.methodTimeoutSeconds} s
+              junit.jupiter.execution.timeout.lifecycle.method.default = ${test.lifecycleTimeoutSeconds} s
+              junit.jupiter.execution.timeout.threaddump.enabled = true
+            </configurationParameters>
+          </properties>
           <environmentVariables>
             <AWS_ACCESS_KEY_ID>epochstore</AWS_ACCESS_KEY_ID>
             <AWS_SECRET_ACCESS_KEY>epochstore</AWS_SECRET_ACCESS_KEY>

@@ -13,6 +13,12 @@
   <artifactId>epochstore-core</artifactId>
   <description>One segment container: log, journal, tables, checkpoint, compaction, collection and takeover.</description>
 
+  <properties>
+    <!-- Thousands of simulation seeds take tens of CPU-minutes. -->
+    <test.methodTimeoutSeconds>3600</test.methodTimeoutSeconds>
+    <test.jvmTimeoutSeconds>5400</test.jvmTimeoutSeconds>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.epochstore</groupId>
