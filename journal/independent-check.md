@@ -84,3 +84,84 @@ fails if the copy is on the heap, or if its buffer is as large as the whole requ
 From `49f0d38` on, `LocalCluster` fixed the nodes' store URI before the scenario could point it at its proxy. No upload
 stalled, and the scenario failed with a timeout, as it is designed to. The URI is again read at each launch; the
 scenario is unchanged.
+
+## Repetition after the threading, memory and failover changes
+
+The engineer who ran these checks wrote none of the product. The runs shared 16 cores, at load averages of 15 to 200.
+The nodes of 1f13488 and 338c919 used the AOT cache.
+
+| Promise | What could break it since 9e07973 | Checked by |
+|---|---|---|
+| Durable appends, contiguous reads, linearizable lengths | Shared buffers, containers that change threads, the commit policy | `faults` |
+| Fenced epochs have no effect; exactly garbage is deleted | Hedged PUTs, checkpoint layout | `zombie`, whose logs show both copies of a stalled PUT; `faults`; `fsck` |
+| Bounded takeover | Damped failover | `faults`, but only against 30 s |
+| Exactly once, in order; definite errors; writer fencing | Bulk connections, the window of 4,096 | `faults`, after gap 1 was closed |
+| A resend returns its original offset | The window of 4,096 | `faults`, after gap 2 was closed |
+| Seals, names, truncation, time lookups | The threading and retention changes | `faults` |
+| Bounded memory, and a backlog that drains | The memory pool | `outage`, `overload`. They print the RSS and assert no limit |
+| Deploy and rollback, one node at a time | New peer and assignment fields | No command; run by hand below |
+
+`verify` does not cover TLS, clock faults, a suspended machine, or a status 200 that carries an error.
+
+**Gap 1.** A recorded writer had at most 8 appends in flight, so it never filled its window and hardly reached 2 MiB. Now 1 batch
+in 50 has 512 appends, and 1 in 500 has 4,196. **Gap 2.** `UNKNOWN_OFFSET` was always accepted. It is now a violation unless an
+earlier attempt returned the offset. Both changes are in 2fd11ec, and a second engineer reviewed them.
+
+A node of 9e07973 keeps 1,024 offsets, so it served as the broken system for a new client. With 1 full batch in 20, a 20 s run
+had 12,288 violations on it, and none on 1f13488. With the committed 1 in 500, a 45 s run without faults missed the defect.
+Clients must therefore also be rolled back before nodes, which the changelog now says.
+
+| Run | Commit | History entries | Faults | Longest call | Violations |
+|---|---|---|---|---|---|
+| `faults`, seed 9201, 120 s, 12 segments | 1f13488 | 149,074 | 56 | 14.1 s | 0 |
+| Seed 9202 | 1f13488 | 152,864 | 54 | 6.8 s | 0 |
+| Seed 9203 | 1f13488 | 160,637 | 56 | 6.1 s | 0 |
+| Seed 9204 | 1f13488 | 173,891 | 61 | 6.1 s | 0 |
+| Seed 9205 | 1f13488 | 180,872 | 61 | 6.8 s | 0 |
+| Seed 9301, with both gaps closed, no AOT cache | 764ecec | 415,085 | 55 | 17.7 s | 0 |
+| Seed 9401 | 338c919 | 479,866 | 64 | 9.0 s | 0 |
+| Seed 9402 | 338c919 | 438,573 | 65 | 13.2 s | 0 |
+| `zombie`, seed 9206 | 1f13488 | 37,797 | 1 | 3.1 s | 0; 8 fenced chunks deleted |
+| Seed 9207 | 1f13488 | 36,593 | 1 | 4.1 s | 0; 10 deleted |
+| Seed 9302, with both gaps closed, no AOT cache | 764ecec | 79,744 | 1 | 3.9 s | 0; 6 deleted |
+| Seed 9403 | 338c919 | 95,142 | 1 | 3.4 s | 0; 4 deleted |
+| Upgrade, seed 9001, 200 s, no AOT cache | dec3da8 | 313,055 | | 3.5 s | 0 |
+| Upgrade, seed 9002, 200 s | 1f13488 | 322,687 | | 3.4 s | 0 |
+
+At 1f13488, `outage --seconds 60` passed: 2,757 MB drained in 12.8 s, and peak RSS was 2,022 MB, only 26 MB below the target.
+`overload` passed: 2,748 MB drained in 3.6 s, and peak RSS was 1,911 MB. It calibrated 501 MB/s, but the node then served 732 of
+the 1,502 MB/s offered, so the load was twice the capacity instead of three times.
+
+### Upgrade from 9e07973
+
+The old build's `verify record` ran against three old nodes with six containers. The nodes were replaced one at a time, the
+second after SIGKILL, and the third was then rolled back and upgraded again. Each of the first four replacements was followed by
+18 moves. While versions were mixed, one node of each version was paused for 4 s, and all containers compacted, collected and
+audited. `read-back` used restarted nodes. Both versions of `fsck` found nothing after either run.
+
+Seed 9002 had 24 handoffs and 3 failovers from old to new, and 19 and 2 from new to old; all 72 move commands succeeded. With
+seed 9001, at a load average of 130, nine move commands exceeded their 5 s connect timeout, one named a node that was not
+live, and the load ended before the last replacement was complete.
+
+### Bulk writers with small budgets
+
+`bulk-writers.json` ran with 128 MiB each of `append-memory`, `read-memory` and `compaction-memory`, and 16 MiB of
+`metadata-cache-memory`. Each run had 7.2 GB in 1.7 to 1.8 million appends, and no wrong byte, leaked object or missing object.
+In the last run, `ss` showed up to seven connections from the generator to each node.
+
+| Seed | Commit | Load average | Takeovers | Slowest append | Violations |
+|---|---|---|---|---|---|
+| 9100, no AOT cache | dec3da8 | 130 | 38 | 51.4 s | **5 `REQUEST_FAILED`**; the figures are invalid, and 2.0 GB expired unread |
+| 9101 | 1f13488 | 15 | 37 | 5.7 s | 0 |
+| 9100, no AOT cache | 2fd11ec | 17 | 45 | 6.6 s | 0 |
+
+**The failure was the harness's.** Moves were refused with "no live node has the id node-2". That node had restarted while the only
+other running node, the controller, was paused, so its admission took 5.8 s and the refusals were correct. The harness excused
+refusals for only 5 s after the target's own fault. It also retried without a delay and counted each attempt, so it reported 200 faults
+instead of 32. It now requests no move while the topology lacks the target, until 5 s after the latest fault of any node, ZooKeeper
+or the store, and at most 30 s after the target's own. So the limit is unchanged for a single fault, and higher for overlapping
+ones. A reviewer objected to the first version, which always allowed 30 s, and proposed this rule. A seed does not fix the timing, so the last
+run does not show that the same interleaving now passes.
+
+The 51 s were the backlog of one container, which changed owners five times meanwhile. Restarts took about 25 s, so at times one
+node with 128 MiB served all six containers. CPU starvation is the probable cause; no experiment isolated it.
