@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 
 /** Divides the cores available to this process between the nodes and all other processes, using {@code taskset}. */
 final class CoreAllocation implements AutoCloseable {
+    private static final int MAX_PIN_ATTEMPTS = 5;
     private static final String OWN_PROCESS_ID =
             Long.toString(ProcessHandle.current().pid());
 
@@ -42,9 +43,20 @@ final class CoreAllocation implements AutoCloseable {
         pinThisProcess(cores);
     }
 
+    /** Retries, because {@code taskset} fails if a thread ends between its listing and its update. */
     private static void pinThisProcess(List<Integer> cores) {
-        if (!cores.isEmpty()) {
-            SystemCommand.run("taskset", "-a", "-c", "-p", Joiner.on(',').join(cores), OWN_PROCESS_ID);
+        if (cores.isEmpty()) {
+            return;
+        }
+        for (int attempt = 1; ; attempt++) {
+            try {
+                SystemCommand.run("taskset", "-a", "-c", "-p", Joiner.on(',').join(cores), OWN_PROCESS_ID);
+                return;
+            } catch (ClusterException failure) {
+                if (attempt == MAX_PIN_ATTEMPTS) {
+                    throw failure;
+                }
+            }
         }
     }
 
