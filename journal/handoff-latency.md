@@ -80,9 +80,9 @@ Not built: passing the seals' content in the handoff response, which saves a rou
 ## Invalid runs of `zombie.json`
 
 Both runs on an idle machine were invalid, because the emulator lagged. The suspected cause is page faults: in a smaller run, the store
-held 1,782 MB with 1,040 MB preallocated, since the estimate left out expired bytes. The estimate is corrected, but the only run
-since then was on 16 cores at a load average near 100. It was invalid too, with no violation, a takeover p99 of 1,695 ms, and planned,
-crash and silent stalls of 828, 1,549 and 3,275 ms.
+held 1,782 MB with 1,040 MB preallocated, since the estimate left out expired bytes. The estimate is corrected. The next run
+was on 16 cores at a load average near 100. It was invalid too, with no violation, a takeover p99 of 1,695 ms, and planned,
+crash and silent stalls of 828, 1,549 and 3,275 ms. A run alone on 32 idle cores was still invalid, so that guess was wrong or incomplete.
 
 ## Read-ahead after a move
 
