@@ -58,3 +58,13 @@ One profile at `cc9b25e`, in µs for each append:
 
 No part dominates, and the four rows of the append path could vanish without reaching 5 µs. Not built: writer and segment rows
 in flat arrays (estimated at 4%, for a second copy of the deduplication logic), and one log for each node, which changes the format.
+
+## All changes together
+
+One node with a quarter of the workload, seeds 1 to 3, on five cores of a busy machine and without the AOT cache. All runs were valid.
+The later build also has the changes to threads and checkpoints.
+
+| Build | Appends per CPU-second | `ackP99Ms` |
+|---|---|---|
+| `9e07973` | 79,353; 81,235; 83,170 | 206 to 226 |
+| After these changes | 129,905; 125,588; 118,919 | 329 to 332 |
