@@ -8,7 +8,7 @@ import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
-import io.epochstore.server.cluster.Coordinator;
+import io.epochstore.server.assignment.Coordinator;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import picocli.CommandLine.Command;

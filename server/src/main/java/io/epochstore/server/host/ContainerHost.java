@@ -10,7 +10,7 @@ import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
-import io.epochstore.server.cluster.ClusterView;
+import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.metrics.NodeMetrics;
 import java.util.ArrayList;
 import java.util.List;

@@ -18,7 +18,7 @@ import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.HandOffRequest;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
-import io.epochstore.server.cluster.ClusterView;
+import io.epochstore.server.assignment.ClusterView;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package io.epochstore.server.monitoring;
 
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.MemberEntry;
-import io.epochstore.server.cluster.ClusterView;
+import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.host.HostContext;
 import java.time.Instant;
 import java.util.List;

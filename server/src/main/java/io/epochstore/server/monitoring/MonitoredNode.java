@@ -5,7 +5,7 @@ import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
-import io.epochstore.server.host.StoreMonitor;
+import io.epochstore.server.storehealth.StoreMonitor;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;

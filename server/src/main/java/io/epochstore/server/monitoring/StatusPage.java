@@ -6,7 +6,7 @@ import io.epochstore.protocol.v1.ContainerReport;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.TakeoverReport;
 import io.epochstore.protocol.v1.peer.Member;
-import io.epochstore.server.cluster.ClusterView;
+import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.monitoring.ClusterSnapshot.MemberReport;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -13,7 +13,7 @@ import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
 import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.eventloop.EventLoopPool;
-import io.epochstore.server.cluster.HeartbeatTransport;
+import io.epochstore.server.heartbeat.HeartbeatTransport;
 import io.epochstore.server.host.HandoffTransport;
 import io.epochstore.server.security.ListenerSecurity;
 import io.grpc.Attributes;

@@ -13,7 +13,7 @@ import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
 import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
-import io.epochstore.server.cluster.Coordinator;
+import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.host.ContainerHost;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;

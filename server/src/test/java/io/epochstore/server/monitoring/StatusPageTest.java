@@ -9,7 +9,7 @@ import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
-import io.epochstore.server.cluster.ClusterView;
+import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.monitoring.ClusterSnapshot.MemberReport;
 import java.time.Instant;
 import java.util.Collections;

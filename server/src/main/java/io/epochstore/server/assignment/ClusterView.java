@@ -1,0 +1,61 @@
+package io.epochstore.server.assignment;
+
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * An immutable copy of the cluster's state in ZooKeeper.
+ *
+ * @param version the version that a compare-and-set of the assignment expects
+ * @param registrations the members that have a ZooKeeper session, by incarnation; empty unless this member watches them
+ */
+public record ClusterView(Assignment assignment, int version, Map<Long, Member> registrations) {
+    /** Returns the view of a cluster that has no member. */
+    public static ClusterView createEmpty(int containerCount) {
+        Assignment assignment = Assignment.newBuilder()
+                .addAllContainers(Collections.nCopies(containerCount, ContainerEntry.getDefaultInstance()))
+                .build();
+        return new ClusterView(assignment, 0, Map.of());
+    }
+
+    /** Returns the ids of the containers whose entries differ between two assignments of one cluster. */
+    public static int[] findChangedContainers(Assignment previous, Assignment current) {
+        return IntStream.range(0, current.getContainersCount())
+                .filter(containerId -> !current.getContainers(containerId).equals(previous.getContainers(containerId)))
+                .toArray();
+    }
+
+    public boolean hasRegistrations() {
+        return !registrations.isEmpty();
+    }
+
+    public ContainerEntry getContainer(int containerId) {
+        return assignment.getContainers(containerId);
+    }
+
+    /** Returns the admitted member with {@code incarnation}, live or not. */
+    public Optional<Member> findMember(long incarnation) {
+        return assignment.getMembersList().stream()
+                .map(MemberEntry::getMember)
+                .filter(member -> member.getIncarnation() == incarnation)
+                .findFirst();
+    }
+
+    /** Returns the live members in order of admission. */
+    public List<MemberEntry> getLiveMembers() {
+        return assignment.getMembersList().stream().filter(MemberEntry::getLive).toList();
+    }
+
+    /** Returns whether {@code incarnation} is the owner or the handoff target of any container. */
+    public boolean hasContainers(long incarnation) {
+        return assignment.getContainersList().stream()
+                .anyMatch(entry -> entry.getOwner() == incarnation || entry.getTarget() == incarnation);
+    }
+}

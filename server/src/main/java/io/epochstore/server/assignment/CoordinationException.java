@@ -1,0 +1,14 @@
+package io.epochstore.server.assignment;
+
+/** ZooKeeper is unreachable, or a change of the assignment did not complete. The operation may be retried. */
+public final class CoordinationException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    CoordinationException(String message) {
+        super(message);
+    }
+
+    CoordinationException(String message, Throwable cause) {
+        super(message, cause);
+    }
+}

@@ -1,0 +1,199 @@
+package io.epochstore.server.assignment;
+
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.CoalescingTask;
+import io.epochstore.server.security.ZooKeeperSecurity;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.retry.RetryNTimes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member's ZooKeeper session and its latest {@link ClusterView}. Thread-safe. The view stays unchanged while
+ * ZooKeeper is unreachable, so owners keep serving.
+ */
+public final class Coordinator implements AutoCloseable {
+    /** The assignment is one znode, and that of many more containers can exceed ZooKeeper's request limit of 1 MB. */
+    public static final int MAX_CONTAINERS = 16_384;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final int SESSION_TIMEOUT_MILLIS = 6_000;
+    private static final int CONNECTION_TIMEOUT_MILLIS = 1_000;
+    private static final int PING_INTERVAL_TICKS = 4;
+    private static final int STALE_TICKS = 9;
+
+    private final CuratorFramework curator;
+    private final ClusterZnodes znodes;
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("coordinator").daemon().factory());
+    private final List<Consumer<ClusterView>> listeners = new CopyOnWriteArrayList<>();
+    private final CoalescingTask pollTask =
+            new CoalescingTask(executor, this::pollServer, defect -> LOG.error("ZooKeeper poll failed", defect));
+    private final AtomicBoolean viewOutdated = new AtomicBoolean(true);
+    private final AtomicInteger ticksSinceResponse = new AtomicInteger(STALE_TICKS);
+    private volatile ClusterView view;
+    private volatile boolean registrationsWatched;
+
+    public Coordinator(
+            String connectString, ZooKeeperSecurity security, String clusterId, int containerCount, Member self) {
+        this.view = ClusterView.createEmpty(containerCount);
+        this.curator = security.createCuratorBuilder()
+                .connectString(connectString)
+                // The addresses in the ensemble's own configuration may be unreachable from this node.
+                .ensembleTracker(false)
+                .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)
+                .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)
+                .retryPolicy(new RetryNTimes(0, 0))
+                .build();
+        this.znodes = new ClusterZnodes(curator, clusterId, self, this::invalidateView);
+    }
+
+    /** Connects and registers in the background. */
+    public void start() {
+        curator.getConnectionStateListenable().addListener((_, state) -> {
+            LOG.info("ZooKeeper connection is {}", state);
+            znodes.invalidateWatches();
+            invalidateView();
+        });
+        curator.start();
+    }
+
+    public ClusterView getView() {
+        return view;
+    }
+
+    /** Returns whether ZooKeeper has been silent for so long that the view may have missed a failover. */
+    public boolean isStale() {
+        return ticksSinceResponse.get() >= STALE_TICKS;
+    }
+
+    /** Calls {@code listener}, which must not block, with each later view in order. */
+    public void addListener(Consumer<ClusterView> listener) {
+        listeners.add(listener);
+    }
+
+    /** Blocks until a view satisfies {@code condition}, and returns it, or empty after {@code timeout}. */
+    public Optional<ClusterView> awaitView(Predicate<ClusterView> condition, Duration timeout) {
+        var result = new CompletableFuture<Optional<ClusterView>>();
+        Consumer<ClusterView> listener = candidate -> {
+            if (condition.test(candidate)) {
+                result.complete(Optional.of(candidate));
+            }
+        };
+        listeners.add(listener);
+        try {
+            listener.accept(view);
+            return result.completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        } finally {
+            listeners.remove(listener);
+        }
+    }
+
+    /** Reads a view that reflects every write before this call. Fails with {@link CoordinationException}. */
+    public CompletableFuture<ClusterView> readFreshView() {
+        return submitRequest(() -> {
+            znodes.syncWithLeader();
+            return reloadView();
+        });
+    }
+
+    /** Writes {@code assignment} if {@code expected} is current. Completes after the view has been read again. */
+    public CompletableFuture<Boolean> compareAndSetAssignment(ClusterView expected, Assignment assignment) {
+        return submitRequest(() -> {
+            boolean written = znodes.compareAndSetAssignment(expected, assignment);
+            reloadView();
+            return written;
+        });
+    }
+
+    /** Sets whether later views contain the registrations. If all members watched them, each join would notify all. */
+    public void setRegistrationsWatched(boolean watched) {
+        if (registrationsWatched != watched) {
+            registrationsWatched = watched;
+            invalidateView();
+        }
+    }
+
+    /** Detects a silent connection sooner than the session timeout does, and retries a failed read. */
+    public void onTick() {
+        if (ticksSinceResponse.incrementAndGet() % PING_INTERVAL_TICKS == 0) {
+            pollTask.schedule();
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdown();
+        curator.close();
+    }
+
+    private void invalidateView() {
+        viewOutdated.set(true);
+        pollTask.schedule();
+    }
+
+    private void pollServer() {
+        try {
+            executeRequest(() -> {
+                if (viewOutdated.get()) {
+                    return reloadView();
+                }
+                znodes.pingServer();
+                return view;
+            });
+        } catch (CoordinationException failure) {
+            LOG.debug("ZooKeeper poll failed", failure);
+        }
+    }
+
+    private ClusterView reloadView() throws Exception {
+        viewOutdated.set(false);
+        ClusterView latest = znodes.readView(view, registrationsWatched);
+        ticksSinceResponse.set(0);
+        if (!latest.equals(view)) {
+            view = latest;
+            listeners.forEach(listener -> listener.accept(latest));
+        }
+        return latest;
+    }
+
+    private <T> CompletableFuture<T> submitRequest(Callable<T> request) {
+        try {
+            return CompletableFuture.supplyAsync(() -> executeRequest(request), executor);
+        } catch (RejectedExecutionException closed) {
+            return CompletableFuture.failedFuture(new CoordinationException("the node is stopping", closed));
+        }
+    }
+
+    private <T> T executeRequest(Callable<T> request) {
+        if (!curator.getZookeeperClient().isConnected()) {
+            throw new CoordinationException("ZooKeeper is unreachable");
+        }
+        try {
+            T result = request.call();
+            ticksSinceResponse.set(0);
+            return result;
+        } catch (Exception failure) {
+            znodes.invalidateWatches();
+            viewOutdated.set(true);
+            LOG.warn("ZooKeeper request failed: {}", failure.toString());
+            throw new CoordinationException("ZooKeeper request failed: " + failure.getMessage(), failure);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package io.epochstore.server.heartbeat;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.HostedContainer;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.Cancellable;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/**
+ * Derives the health of peers from their heartbeat streams. Confined to its executor.
+ *
+ * <p>Silence is counted in ticks of this process and not in elapsed time, so an observer that resumes from a pause
+ * suspects nobody.
+ */
+public final class FailureDetector {
+    public static final int SILENCE_TICKS = 10;
+
+    /**
+     * A new standby that connected to hundreds of peers at once would miss its own heartbeats. Its failover would make
+     * the next member a standby, and so on.
+     */
+    static final int MAX_NEW_PEERS_PER_TICK = 64;
+
+    /** Extra time for the first heartbeat, which includes connection setup and class loading. */
+    private static final int STARTUP_TICKS = 15;
+
+    /** A stream that ends is reopened at once, so one connection reset is not a failure. */
+    private static final int REFUSAL_COUNT = 2;
+
+    private static final int RECONNECT_INTERVAL_TICKS = 5;
+
+    /** The streams of a silent peer. Each connection attempt thus has this many silence timeouts to succeed. */
+    private static final int MAX_CONCURRENT_STREAMS = 4;
+
+    private final HeartbeatTransport transport;
+    private final Executor executor;
+    private final Runnable onChange;
+    private final Map<Long, PeerMonitor> monitors = new HashMap<>();
+    private int newPeerCountInTick;
+
+    /** Creates a detector that runs {@code onChange} when a peer's health or a state in its heartbeat changes. */
+    public FailureDetector(HeartbeatTransport transport, Executor executor, Runnable onChange) {
+        this.transport = transport;
+        this.executor = executor;
+        this.onChange = onChange;
+    }
+
+    public PeerHealth getHealth(long incarnation) {
+        PeerMonitor monitor = monitors.get(incarnation);
+        return monitor == null ? PeerHealth.Missing.UNKNOWN : monitor.health;
+    }
+
+    /** Monitors only {@code peers}. New ones beyond {@link #MAX_NEW_PEERS_PER_TICK} wait for a call in a later tick. */
+    public void setMonitoredPeers(List<Member> peers) {
+        Set<Long> obsolete = new HashSet<>(monitors.keySet());
+        for (Member peer : peers) {
+            if (!obsolete.remove(peer.getIncarnation()) && newPeerCountInTick < MAX_NEW_PEERS_PER_TICK) {
+                newPeerCountInTick++;
+                var monitor = new PeerMonitor(peer);
+                monitors.put(peer.getIncarnation(), monitor);
+                monitor.openStream();
+            }
+        }
+        obsolete.forEach(
+                incarnation -> requireNonNull(monitors.remove(incarnation)).closeStreams());
+    }
+
+    public void onTick() {
+        newPeerCountInTick = 0;
+        List<PeerMonitor> alive = monitors.values().stream()
+                .filter(monitor -> monitor.health instanceof PeerHealth.Alive)
+                .toList();
+        monitors.values().forEach(PeerMonitor::onTick);
+        if (alive.stream().anyMatch(monitor -> monitor.health.isFailed())) {
+            suspectOverdueMajority(alive);
+        }
+    }
+
+    /**
+     * The peers of a partitioned observer time out at different ticks. Suspecting them together shows the observer that
+     * it is in the minority, before it fails over the first of them.
+     */
+    private void suspectOverdueMajority(List<PeerMonitor> peers) {
+        List<PeerMonitor> overdue = peers.stream()
+                .filter(monitor -> 2 * monitor.silentTicks > SILENCE_TICKS)
+                .toList();
+        if (2 * overdue.size() > peers.size()) {
+            overdue.forEach(monitor -> monitor.setMissing(PeerHealth.Missing.SILENT));
+        }
+    }
+
+    /** Returns {@code heartbeat} without the counters that differ in every heartbeat of a busy member. */
+    private static Heartbeat clearCounters(Heartbeat heartbeat) {
+        Heartbeat.Builder states = heartbeat.toBuilder().clearMaxAppendLatencyMillis();
+        for (HostedContainer.Builder container : states.getContainersBuilderList()) {
+            container
+                    .clearLoadBytesPerSecond()
+                    .getPositionBuilder()
+                    .clearJournalOffset()
+                    .clearLogOffset();
+        }
+        return states.build();
+    }
+
+    private static final class HeartbeatStream {
+        private Cancellable call = () -> {};
+    }
+
+    private final class PeerMonitor {
+        private final Member peer;
+
+        /** Oldest first. The first stream to deliver a heartbeat replaces the others. */
+        private final Deque<HeartbeatStream> streams = new ArrayDeque<>();
+
+        private PeerHealth health = PeerHealth.Missing.UNKNOWN;
+        private Heartbeat latestStates = Heartbeat.getDefaultInstance();
+        private long silentTicks = -STARTUP_TICKS;
+        private long closedStreamCount;
+
+        PeerMonitor(Member peer) {
+            this.peer = peer;
+        }
+
+        void onTick() {
+            silentTicks++;
+            if (closedStreamCount >= REFUSAL_COUNT) {
+                if (silentTicks % RECONNECT_INTERVAL_TICKS == 0) {
+                    openStream();
+                }
+            } else if (silentTicks > 0 && silentTicks % SILENCE_TICKS == 0) {
+                setMissing(PeerHealth.Missing.SILENT);
+                // After a partition, a new connection recovers sooner than TCP retransmission does. Under congestion
+                // the existing one does, so it stays open.
+                openStream();
+            }
+        }
+
+        void openStream() {
+            if (streams.size() == MAX_CONCURRENT_STREAMS) {
+                streams.remove().call.cancel();
+            }
+            var stream = new HeartbeatStream();
+            streams.add(stream);
+            stream.call = transport.watchHeartbeats(
+                    peer,
+                    heartbeat -> executeIfOpen(stream, () -> onHeartbeat(stream, heartbeat)),
+                    () -> executeIfOpen(stream, this::onStreamClosed));
+        }
+
+        void closeStreams() {
+            while (!streams.isEmpty()) {
+                streams.remove().call.cancel();
+            }
+        }
+
+        private void executeIfOpen(HeartbeatStream stream, Runnable action) {
+            executor.execute(() -> {
+                if (streams.contains(stream)) {
+                    action.run();
+                }
+            });
+        }
+
+        private void onHeartbeat(HeartbeatStream stream, Heartbeat heartbeat) {
+            if (heartbeat.getIncarnation() != peer.getIncarnation()) {
+                onStreamClosed();
+                return;
+            }
+            streams.remove(stream);
+            closeStreams();
+            streams.add(stream);
+            Heartbeat states = clearCounters(heartbeat);
+            boolean changed = health instanceof PeerHealth.Missing || !states.equals(latestStates);
+            silentTicks = 0;
+            closedStreamCount = 0;
+            latestStates = states;
+            health = new PeerHealth.Alive(heartbeat);
+            if (changed) {
+                onChange.run();
+            }
+        }
+
+        private void onStreamClosed() {
+            closeStreams();
+            if (++closedStreamCount < REFUSAL_COUNT) {
+                openStream();
+            } else {
+                setMissing(PeerHealth.Missing.REFUSED);
+            }
+        }
+
+        private void setMissing(PeerHealth.Missing reason) {
+            if (!health.equals(reason)) {
+                health = reason;
+                onChange.run();
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.epochstore.server.assignment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.HostAndPort;
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.server.security.ZooKeeperSecurity;
+import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CoordinatorTest {
+    private static final int CONTAINERS_PER_NODE = 4;
+
+    private final Random random = new Random(1);
+
+    @Test
+    void assignmentOfTheLargestClusterFitsInOneRequest(@TempDir Path directory) throws IOException {
+        int containerCount = Coordinator.MAX_CONTAINERS;
+        try (var zooKeeper = EmbeddedZooKeeper.start(
+                        HostAndPort.fromParts("127.0.0.1", 0),
+                        directory,
+                        EmbeddedZooKeeper.Ensemble.STANDALONE,
+                        Optional.empty());
+                var coordinator = new Coordinator(
+                        zooKeeper.getAddress().toString(),
+                        ZooKeeperSecurity.NONE,
+                        "cluster",
+                        containerCount,
+                        createMember(0))) {
+            coordinator.start();
+            coordinator.setRegistrationsWatched(true);
+            ClusterView view = coordinator
+                    .awaitView(ClusterView::hasRegistrations, Duration.ofMinutes(1))
+                    .orElseThrow();
+
+            assertThat(coordinator
+                            .compareAndSetAssignment(view, createAssignment(containerCount))
+                            .join())
+                    .isTrue();
+        }
+    }
+
+    /** Returns the assignment of a cluster that has run for years, whose counters therefore compress badly. */
+    private Assignment createAssignment(int containerCount) {
+        Assignment.Builder assignment = Assignment.newBuilder();
+        for (int index = 0; index < containerCount / CONTAINERS_PER_NODE; index++) {
+            assignment.addMembers(
+                    MemberEntry.newBuilder().setMember(createMember(index)).setLive(true));
+        }
+        for (int containerId = 0; containerId < containerCount; containerId++) {
+            long epoch = random.nextInt(100_000);
+            assignment.addContainers(ContainerEntry.newBuilder()
+                    .setOwner(assignment
+                            .getMembers(random.nextInt(assignment.getMembersCount()))
+                            .getMember()
+                            .getIncarnation())
+                    .setEpoch(epoch)
+                    .setServing(true)
+                    .setHint(EpochPosition.newBuilder()
+                            .setEpoch(epoch)
+                            .setJournalOffset(random.nextInt(4000))
+                            .setLogOffset(random.nextInt(300_000)))
+                    .setLoadBytesPerSecond(random.nextInt(60_000_000)));
+        }
+        return assignment.build();
+    }
+
+    private Member createMember(int index) {
+        String address = "epochstore-" + index + ".epochstore.production.svc:7400";
+        return Member.newBuilder()
+                .setIncarnation(random.nextLong())
+                .setNodeId("epochstore-" + index)
+                .setClientAddress(address)
+                .setPeerAddress(address)
+                .build();
+    }
+}

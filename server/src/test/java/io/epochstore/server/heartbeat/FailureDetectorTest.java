@@ -1,0 +1,130 @@
+package io.epochstore.server.heartbeat;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FailureDetectorTest {
+    private static final long PEER = 7;
+
+    private final List<OpenStream> streams = new ArrayList<>();
+    private final AtomicInteger changeCount = new AtomicInteger();
+    private final FailureDetector detector = new FailureDetector(
+            (_, onHeartbeat, onClosed) -> {
+                streams.add(new OpenStream(onHeartbeat, onClosed));
+                return onClosed::run;
+            },
+            Runnable::run,
+            changeCount::incrementAndGet);
+
+    private record OpenStream(Consumer<Heartbeat> onHeartbeat, Runnable onClosed) {}
+
+    @BeforeEach
+    void receiveFirstHeartbeat() {
+        detector.setMonitoredPeers(
+                List.of(Member.newBuilder().setIncarnation(PEER).build()));
+        sendHeartbeat(PEER, 0);
+    }
+
+    @Test
+    void resetIsRetriedAndRefusalFailsPeerWithoutTick() {
+        streams.getLast().onClosed().run();
+        assertThat(detector.getHealth(PEER).isFailed()).isFalse();
+
+        streams.getLast().onClosed().run();
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.REFUSED);
+        assertThat(streams).hasSize(2);
+    }
+
+    @Test
+    void silenceFailsPeerUntilNextHeartbeat() {
+        IntStream.range(1, FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
+        assertThat(detector.getHealth(PEER).isFailed()).isFalse();
+
+        detector.onTick();
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
+
+        sendHeartbeat(PEER, 0);
+        assertThat(detector.getHealth(PEER)).isInstanceOf(PeerHealth.Alive.class);
+    }
+
+    @Test
+    void anotherIncarnationAtSameAddressFailsPeer() {
+        sendHeartbeat(PEER + 1, 0);
+        sendHeartbeat(PEER + 1, 0);
+
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.REFUSED);
+    }
+
+    @Test
+    void changedLoadAloneIsNotSignalled() {
+        sendHeartbeat(PEER, 1_000);
+
+        assertThat(changeCount).hasValue(1);
+    }
+
+    @Test
+    void slowStreamEndsSilenceAlthoughNewerStreamsWereOpened() {
+        IntStream.range(0, 3 * FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
+        assertThat(streams).hasSize(4);
+
+        streams.getFirst()
+                .onHeartbeat()
+                .accept(Heartbeat.newBuilder().setIncarnation(PEER).build());
+        streams.subList(1, 4).forEach(cancelled -> cancelled.onClosed().run());
+
+        assertThat(detector.getHealth(PEER)).isInstanceOf(PeerHealth.Alive.class);
+    }
+
+    @Test
+    void resetOfAllStreamsAfterPartitionIsNoRefusal() {
+        IntStream.range(0, 3 * FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
+
+        List.copyOf(streams).forEach(stream -> stream.onClosed().run());
+
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
+    }
+
+    @Test
+    void connectionsToManyNewPeersAreSpreadOverTicks() {
+        int limit = FailureDetector.MAX_NEW_PEERS_PER_TICK;
+        List<Member> peers = IntStream.rangeClosed(1, 3 * limit)
+                .mapToObj(incarnation ->
+                        Member.newBuilder().setIncarnation(incarnation).build())
+                .toList();
+        for (int tick = 1; tick <= 3; tick++) {
+            detector.setMonitoredPeers(peers);
+            assertThat(streams).hasSize(tick * limit);
+            detector.onTick();
+        }
+    }
+
+    @Test
+    void partitionedObserverSuspectsAllPeersInOneTick() {
+        detector.onTick();
+        detector.setMonitoredPeers(Stream.of(PEER, PEER + 1)
+                .map(incarnation ->
+                        Member.newBuilder().setIncarnation(incarnation).build())
+                .toList());
+        sendHeartbeat(PEER + 1, 0);
+
+        IntStream.range(1, FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
+
+        assertThat(List.of(PEER, PEER + 1)).map(detector::getHealth).containsOnly(PeerHealth.Missing.SILENT);
+    }
+
+    private void sendHeartbeat(long incarnation, long loadBytesPerSecond) {
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setIncarnation(incarnation);
+        heartbeat.addContainersBuilder().setLoadBytesPerSecond(loadBytesPerSecond);
+        streams.getLast().onHeartbeat().accept(heartbeat.build());
+    }
+}

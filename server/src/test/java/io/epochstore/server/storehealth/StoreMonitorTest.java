@@ -1,0 +1,124 @@
+package io.epochstore.server.storehealth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.objectstore.InMemoryObjectStore;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.controller.ClusterAgent;
+import io.epochstore.simulator.Simulation;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoreMonitorTest {
+    private final Set<String> failingMethods = new HashSet<>();
+    private final Set<String> hangingMethods = new HashSet<>();
+    private final InMemoryObjectStore healthyBucket = createBucket();
+    private final InMemoryObjectStore faultyBucket = createBucket();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"read", "create"})
+    void failureOfOneOperationInOneBucketMakesStoreUnreachableUntilItEnds(String method) {
+        runScenario((monitor, scheduler) -> {
+            failingMethods.add(method);
+            assertThatThrownBy(() -> IntStream.range(0, 100).forEach(index -> {
+                        monitor.getStore().create("key-" + index, Unpooled.wrappedBuffer(new byte[1]));
+                        monitor.getStore().exists("key-" + index);
+                    }))
+                    .isInstanceOf(ObjectStoreException.class);
+            assertThat(runTicks(monitor, scheduler, false)).endsWith(StoreHealth.UNREACHABLE);
+
+            failingMethods.clear();
+            assertThat(runTicks(monitor, scheduler, false)).endsWith(StoreHealth.SUSPECT, StoreHealth.REACHABLE);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"read", "create"})
+    void idleNodeDoesNotVerifyPartlyFailedStore(String method) {
+        runScenario((monitor, scheduler) -> {
+            assertThat(runTicks(monitor, scheduler, false)).containsExactly(StoreHealth.REACHABLE);
+            failingMethods.add(method);
+            assertThat(runTicks(monitor, scheduler, true)).doesNotContain(StoreHealth.VERIFIED);
+        });
+    }
+
+    @Test
+    void idleNodeVerifiesHealthyStoreWithoutChangingIt() {
+        runScenario((monitor, scheduler) ->
+                assertThat(runTicks(monitor, scheduler, true)).containsExactly(StoreHealth.VERIFIED));
+        assertThat(healthyBucket.getObjects()).containsOnlyKeys(ClusterRecord.KEY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void unansweredBucketIsToleratedForLongerWhileAnotherAnswers(boolean otherBucketAnswers) {
+        runScenario((monitor, scheduler) -> {
+            hangingMethods.addAll(List.of("read", "create"));
+            int tickCount = 0;
+            for (; monitor.getHealth() != StoreHealth.UNREACHABLE && tickCount < 100; tickCount++) {
+                if (otherBucketAnswers || tickCount == 0) {
+                    IntStream.range(0, 10)
+                            .forEach(index -> scheduler.start(
+                                    "read", () -> monitor.getStore().exists("key-" + index)));
+                }
+                scheduler.sleep(ClusterAgent.TICK_INTERVAL);
+                monitor.onTick(false);
+            }
+            assertThat(tickCount)
+                    .isEqualTo(otherBucketAnswers ? StoreMonitor.PARTIAL_STALL_TICKS : StoreMonitor.UNREACHABLE_TICKS);
+        });
+    }
+
+    private void runScenario(BiConsumer<StoreMonitor, Scheduler> scenario) {
+        new Simulation(1).run(environment -> {
+            Scheduler scheduler = environment.scheduler();
+            ObjectStore faulty = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                if (failingMethods.contains(method.getName())) {
+                    throw new ObjectStoreException(
+                            ObjectStoreException.Kind.TRANSIENT, method.getName() + " timed out");
+                }
+                if (hangingMethods.contains(method.getName())) {
+                    scheduler.sleep(Duration.ofMinutes(1));
+                }
+                return method.invoke(faultyBucket, arguments);
+            });
+            scenario.accept(
+                    new StoreMonitor(List.of(healthyBucket, faulty), scheduler, new SimpleMeterRegistry()), scheduler);
+        });
+    }
+
+    /** Returns the successive distinct healths of the monitor. */
+    private static List<StoreHealth> runTicks(StoreMonitor monitor, Scheduler scheduler, boolean verify) {
+        List<StoreHealth> healths = new ArrayList<>();
+        for (int tick = 0; tick < 2 * StoreMonitor.UNREACHABLE_TICKS; tick++) {
+            monitor.onTick(verify);
+            if (healths.isEmpty() || healths.getLast() != monitor.getHealth()) {
+                healths.add(monitor.getHealth());
+            }
+            scheduler.sleep(ClusterAgent.TICK_INTERVAL);
+        }
+        return healths;
+    }
+
+    private static InMemoryObjectStore createBucket() {
+        var bucket = new InMemoryObjectStore(() -> 0);
+        bucket.getObjects().put(ClusterRecord.KEY, new byte[1]);
+        return bucket;
+    }
+}
