@@ -5,7 +5,7 @@ import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.compaction.CompactionPlanner.Mode;
 import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.core.layout.Parallel;
+import io.epochstore.runtime.Parallel;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.ArrayList;

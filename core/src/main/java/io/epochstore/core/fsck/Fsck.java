@@ -3,10 +3,10 @@ package io.epochstore.core.fsck;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.core.layout.Parallel;
 import io.epochstore.core.table.BlockCache;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Parallel;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.Unpooled;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.epochstore.core.layout.EpochKey;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
-import io.epochstore.core.layout.Parallel;
+import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.util.List;
 import java.util.NavigableSet;

@@ -1,8 +1,8 @@
 package io.epochstore.core.takeover;
 
 import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.core.layout.Parallel;
 import io.epochstore.core.layout.Slot;
+import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.util.Collections;
 import java.util.List;

@@ -4,12 +4,12 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.StripedObjectStore;
 import io.epochstore.objectstore.http.HttpTransport;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 
 /**
@@ -88,12 +88,14 @@ public final class S3Stores implements AutoCloseable {
 
     /** Returns the settings that lose data or leak space. Every bucket must have the small object {@code existingKey}. */
     public List<BucketFinding> inspectBuckets(String existingKey) {
-        List<CompletableFuture<List<BucketFinding>>> inspections = buckets.stream()
-                .map(bucket -> scheduler.fork(
-                        "inspect-bucket", () -> new BucketInspector(bucket).inspectSettings(existingKey)))
-                .toList();
-        return inspections.stream()
-                .flatMap(inspection -> scheduler.await(inspection).stream())
+        return Parallel.map(
+                        scheduler,
+                        "inspect-bucket",
+                        buckets.size(),
+                        buckets,
+                        bucket -> new BucketInspector(bucket).inspectSettings(existingKey))
+                .stream()
+                .flatMap(List::stream)
                 .toList();
     }
 

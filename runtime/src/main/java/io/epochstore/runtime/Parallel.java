@@ -1,9 +1,7 @@
-package io.epochstore.core.layout;
+package io.epochstore.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.runtime.Futures;
-import io.epochstore.runtime.Scheduler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
