@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.net.HostAndPort;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.protocol.v1.peer.Member;
-import io.epochstore.server.rpc.ListenerLimits;
+import io.epochstore.server.listener.ListenerLimits;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import java.net.InetSocketAddress;

@@ -20,7 +20,7 @@ import io.epochstore.protocol.v1.GetClusterStatusResponse;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.runtime.eventloop.EventLoopPool;
-import io.epochstore.server.rpc.ListenerLimits;
+import io.epochstore.server.listener.ListenerLimits;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import io.netty.buffer.ByteBuf;

@@ -1,7 +1,7 @@
 package io.epochstore.server.monitoring;
 
 import com.google.common.net.HostAndPort;
-import io.epochstore.server.rpc.ConnectionLimiter;
+import io.epochstore.server.listener.ConnectionLimiter;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.TlsIdentity;
 import io.netty.bootstrap.ServerBootstrap;

@@ -1,6 +1,6 @@
 package io.epochstore.server.rpc;
 
-import static io.epochstore.server.rpc.Calls.completeCall;
+import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
@@ -29,6 +29,9 @@ import io.epochstore.server.assignment.CoordinationException;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.rpc.call.Calls;
+import io.epochstore.server.rpc.call.Errors;
+import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.storehealth.StoreMonitor;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;

@@ -1,6 +1,6 @@
 package io.epochstore.server.rpc;
 
-import static io.epochstore.server.rpc.Calls.completeCall;
+import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
 import io.epochstore.protocol.v1.NodeReport;
@@ -15,6 +15,8 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.host.ContainerHost;
+import io.epochstore.server.rpc.call.Calls;
+import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;

@@ -6,6 +6,8 @@ import io.epochstore.protocol.v1.WatchRoutesRequest;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.host.RoutingTable;
+import io.epochstore.server.rpc.call.Calls;
+import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.stub.StreamObserver;
 import java.util.HashMap;
 import java.util.List;

@@ -1,16 +1,15 @@
 package io.epochstore.server.rpc;
 
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
-import static io.epochstore.server.rpc.Calls.completeCall;
+import static io.epochstore.server.rpc.call.Calls.completeCall;
 
+import com.google.common.collect.ImmutableList;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.protocol.ProtocolLimits;
-import io.epochstore.protocol.v1.AppendRequest;
-import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.CreateSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentResponse;
@@ -22,27 +21,26 @@ import io.epochstore.protocol.v1.ListSegmentsRequest;
 import io.epochstore.protocol.v1.ListSegmentsResponse;
 import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
-import io.epochstore.protocol.v1.ReadRequest;
-import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.RetentionLimits;
 import io.epochstore.protocol.v1.SealSegmentRequest;
 import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SetRetentionRequest;
-import io.epochstore.protocol.v1.SubscribeRequest;
-import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.TruncateSegmentRequest;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.rpc.append.AppendMethod;
+import io.epochstore.server.rpc.append.OpenWriterCall;
+import io.epochstore.server.rpc.call.Calls;
+import io.epochstore.server.rpc.call.RequestRouter;
+import io.epochstore.server.rpc.read.ReadMethods;
 import io.grpc.BindableService;
-import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
-import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -54,15 +52,10 @@ import java.util.function.Function;
 /** The data API. Containers validate the arguments; this class checks the limits that only the protocol has. */
 public final class SegmentService implements SegmentServiceGrpc.AsyncService, BindableService {
 
-    private static final long SUBSCRIPTION_SEND_BYTES = 64 << 20;
-
     private final RequestRouter router;
-    private final MemoryBudget appendBudget;
-    private final ByteBufAllocator allocator;
-    private final EventLoopPool eventLoops;
-    private final RangeReadHandler rangeReads;
-    private final PausedStreams pausedAppendStreams = new PausedStreams();
-    private final MemoryBudget subscriptionSendBudget;
+
+    /** The methods that carry segment data, which replace the generated ones. */
+    private final ImmutableList<ServerMethodDefinition<?, ?>> payloadMethods;
 
     public SegmentService(
             RequestRouter router,
@@ -72,40 +65,18 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
             EventLoopPool eventLoops,
             Scheduler scheduler) {
         this.router = router;
-        this.appendBudget = appendBudget;
-        this.allocator = allocator;
-        this.eventLoops = eventLoops;
-        this.rangeReads = new RangeReadHandler(scheduler, memoryPool);
-        this.subscriptionSendBudget = memoryPool.createBudget(SUBSCRIPTION_SEND_BYTES, MemoryPool.Priority.HIGH);
+        this.payloadMethods = ImmutableList.<ServerMethodDefinition<?, ?>>builder()
+                .add(AppendMethod.createDefinition(
+                        router, appendBudget, allocator, eventLoops::executeAfterCurrentTask))
+                .addAll(ReadMethods.createDefinitions(router, memoryPool, scheduler))
+                .build();
     }
 
-    /** Binds the generated methods, except that those with segment data get marshallers that keep it off the heap. */
     @Override
     public ServerServiceDefinition bindService() {
-        MethodDescriptor<AppendRequest, AppendResponse> append = SegmentServiceGrpc.getAppendMethod();
-        MethodDescriptor<ReadRequest, ReadResponse> read = SegmentServiceGrpc.getReadMethod();
-        MethodDescriptor<SubscribeRequest, SubscribeResponse> subscribe = SegmentServiceGrpc.getSubscribeMethod();
-        return replaceMethods(
-                SegmentServiceGrpc.bindService(this),
-                List.of(
-                        ServerMethodDefinition.create(
-                                append.toBuilder(ReceivedAppends.MARSHALLER, append.getResponseMarshaller())
-                                        .build(),
-                                ServerCalls.asyncBidiStreamingCall(this::startAppendCall)),
-                        ServerMethodDefinition.create(
-                                read.toBuilder(read.getRequestMarshaller(), PayloadResponse.MARSHALLER)
-                                        .build(),
-                                ServerCalls.asyncServerStreamingCall(this::startReadCall)),
-                        ServerMethodDefinition.create(
-                                subscribe.toBuilder(subscribe.getRequestMarshaller(), PayloadResponse.MARSHALLER)
-                                        .build(),
-                                ServerCalls.asyncBidiStreamingCall(this::startSubscribeCall))));
-    }
-
-    private static ServerServiceDefinition replaceMethods(
-            ServerServiceDefinition generated, List<ServerMethodDefinition<?, ?>> replacements) {
+        ServerServiceDefinition generated = SegmentServiceGrpc.bindService(this);
         List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>(generated.getMethods());
-        for (ServerMethodDefinition<?, ?> replacement : replacements) {
+        for (ServerMethodDefinition<?, ?> replacement : payloadMethods) {
             methods.remove(generated.getMethod(replacement.getMethodDescriptor().getFullMethodName()));
             methods.add(replacement);
         }
@@ -217,24 +188,6 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         } else {
             responses.onError(status.asRuntimeException());
         }
-    }
-
-    private StreamObserver<ReceivedAppends> startAppendCall(StreamObserver<AppendResponse> responses) {
-        return new AppendCall(
-                router.restrictToCaller(),
-                appendBudget,
-                allocator,
-                pausedAppendStreams,
-                eventLoops::executeAfterCurrentTask,
-                responses);
-    }
-
-    private void startReadCall(ReadRequest request, StreamObserver<PayloadResponse> responses) {
-        rangeReads.startRead(router.restrictToCaller(), request, responses);
-    }
-
-    private StreamObserver<SubscribeRequest> startSubscribeCall(StreamObserver<PayloadResponse> responses) {
-        return new SubscribeCall(router.restrictToCaller(), subscriptionSendBudget, responses);
     }
 
     private void respondWithSegment(

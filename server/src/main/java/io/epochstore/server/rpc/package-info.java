@@ -1,4 +1,4 @@
-/** The gRPC services: validation, flow control and conversion between protobuf and container types. */
+/** The gRPC services, which convert between protobuf and container types, and the client for other nodes. */
 @NullMarked
 package io.epochstore.server.rpc;
 

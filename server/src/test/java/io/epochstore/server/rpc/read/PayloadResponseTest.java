@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.read;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;

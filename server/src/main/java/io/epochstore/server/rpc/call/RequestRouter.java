@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.call;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
@@ -11,6 +11,7 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.host.RoutingTable;
+import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.metrics.NodeMetrics;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,21 +34,21 @@ public final class RequestRouter {
     }
 
     /** Returns a router that is restricted to the names that the current call may access. */
-    RequestRouter restrictToCaller() {
+    public RequestRouter restrictToCaller() {
         return new RequestRouter(host, routingTable, AccessInterceptor.getCallScope());
     }
 
-    int getContainerOfName(String name) {
+    public int getContainerOfName(String name) {
         return Routing.getContainerOfName(name, host.getContainerCount());
     }
 
     /** Returns the local instance of {@code containerId}, or throws {@link RequestException}. */
-    Container getContainer(int containerId) {
+    public Container getContainer(int containerId) {
         return host.getContainer(containerId).withScope(scope);
     }
 
     /** Runs {@code operation} on a container, and calls exactly one of the callbacks, on any thread. */
-    <T> void dispatchRequest(
+    public <T> void dispatchRequest(
             int containerId,
             Function<Container, CompletableFuture<T>> operation,
             Consumer<T> onSuccess,
@@ -61,15 +62,15 @@ public final class RequestRouter {
         Futures.addCallback(result, onSuccess, failure -> onError.accept(toError(containerId, failure)));
     }
 
-    NodeMetrics getMetrics() {
+    public NodeMetrics getMetrics() {
         return host.getMetrics();
     }
 
-    ErrorDetail toError(int containerId, Throwable failure) {
+    public ErrorDetail toError(int containerId, Throwable failure) {
         return addRedirect(containerId, countError(Errors.toError(failure)));
     }
 
-    ErrorDetail toError(int containerId, ErrorCode code, String message, long offset) {
+    public ErrorDetail toError(int containerId, ErrorCode code, String message, long offset) {
         return addRedirect(containerId, countError(Errors.toError(code, message, offset)));
     }
 

@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.listener;
 
 import io.epochstore.core.api.MemoryBudget;
 import io.grpc.Metadata;

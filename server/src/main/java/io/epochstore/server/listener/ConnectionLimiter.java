@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.listener;
 
 import com.google.common.math.LongMath;
 import io.netty.channel.Channel;

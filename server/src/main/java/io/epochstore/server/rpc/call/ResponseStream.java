@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.call;
 
 import io.epochstore.runtime.Futures;
 import io.grpc.Status;
@@ -7,7 +7,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 
 /** The response side of a streaming call. Thread-safe. It must be created before the service method returns. */
-final class ResponseStream<T> {
+public final class ResponseStream<T> {
     private final ServerCallStreamObserver<T> observer;
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
 
@@ -16,7 +16,7 @@ final class ResponseStream<T> {
     private boolean finished;
 
     /** Creates a stream that is ready while fewer than {@code maxBufferedBytes} await transmission. */
-    ResponseStream(StreamObserver<T> responseObserver, int maxBufferedBytes) {
+    public ResponseStream(StreamObserver<T> responseObserver, int maxBufferedBytes) {
         this.observer = (ServerCallStreamObserver<T>) responseObserver;
         observer.setOnReadyThreshold(maxBufferedBytes);
         observer.setOnReadyHandler(() -> signalReadiness(true));
@@ -24,18 +24,18 @@ final class ResponseStream<T> {
     }
 
     /** Serializes {@code response} before it returns. Ignored after the call has ended. */
-    synchronized void sendResponse(T response) {
+    public synchronized void sendResponse(T response) {
         if (!finished) {
             observer.onNext(response);
         }
     }
 
-    boolean isReady() {
+    public boolean isReady() {
         return observer.isReady();
     }
 
     /** Returns a future that completes with true when the stream is ready, or with false when the call has ended. */
-    synchronized CompletableFuture<Boolean> whenReady() {
+    public synchronized CompletableFuture<Boolean> whenReady() {
         if (termination.isDone()) {
             return CompletableFuture.completedFuture(false);
         }
@@ -43,21 +43,21 @@ final class ResponseStream<T> {
     }
 
     /** Runs {@code listener} when the call is finished or cancelled. */
-    void addTerminationListener(Runnable listener) {
+    public void addTerminationListener(Runnable listener) {
         Futures.addListener(termination, listener);
     }
 
     /** Makes the call receive a request only after {@link #requestNext}. */
-    void enableManualFlowControl() {
+    public void enableManualFlowControl() {
         observer.disableAutoRequest();
     }
 
-    void requestNext() {
+    public void requestNext() {
         observer.request(1);
     }
 
     /** Ends the call with {@code status}. Idempotent. */
-    void finishCall(Status status) {
+    public void finishCall(Status status) {
         synchronized (this) {
             if (finished) {
                 return;

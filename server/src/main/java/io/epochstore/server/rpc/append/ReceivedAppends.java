@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.append;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +8,7 @@ import com.google.protobuf.WireFormat;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendRequest;
+import io.epochstore.server.rpc.call.Calls;
 import io.grpc.Detachable;
 import io.grpc.HasByteBuffer;
 import io.grpc.MethodDescriptor;

@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.read;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
@@ -16,6 +16,9 @@ import io.epochstore.protocol.v1.SubscriptionLimit;
 import io.epochstore.protocol.v1.SubscriptionStart;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.rpc.call.Calls;
+import io.epochstore.server.rpc.call.RequestRouter;
+import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBuf;

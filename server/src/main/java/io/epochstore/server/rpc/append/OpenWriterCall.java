@@ -1,7 +1,7 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.append;
 
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
-import static io.epochstore.server.rpc.Calls.completeCall;
+import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
@@ -10,6 +10,8 @@ import io.epochstore.core.api.WriterOpening;
 import io.epochstore.protocol.v1.OpenWriterReply;
 import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
+import io.epochstore.server.rpc.call.Calls;
+import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** One {@code OpenWriter} call: splits the items by container, and responds when every container has. */
-final class OpenWriterCall {
+public final class OpenWriterCall {
     private final RequestRouter router;
     private final OpenWriterRequest request;
     private final StreamObserver<OpenWriterResponse> responses;
@@ -28,13 +30,14 @@ final class OpenWriterCall {
     /** By item index. Guarded by this. */
     private final Map<Integer, OpenWriterReply> replies = new TreeMap<>();
 
-    OpenWriterCall(RequestRouter router, OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
+    public OpenWriterCall(
+            RequestRouter router, OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
         this.router = router;
         this.request = request;
         this.responses = responses;
     }
 
-    void start() {
+    public void start() {
         respondIfComplete();
         IntStream.range(0, request.getWritersCount())
                 .boxed()

@@ -1,9 +1,8 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.read;
 
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 
 import io.epochstore.core.api.MemoryBudget;
-import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentStore;
 import io.epochstore.protocol.v1.ErrorDetail;
@@ -13,6 +12,8 @@ import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.rpc.call.RequestRouter;
+import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBuf;
@@ -26,7 +27,6 @@ final class RangeReadHandler {
     private static final int MAX_CONCURRENT_READS = 4096;
     private static final int RESPONSE_BYTES = 1 << 20;
     private static final int MAX_BUFFERED_BYTES = 256 << 10;
-    private static final long SEND_BUDGET_BYTES = 192 << 20;
 
     /** A client that receives nothing for this long loses its call, which frees the call's read-ahead for others. */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
@@ -37,9 +37,9 @@ final class RangeReadHandler {
     /** Bytes that have left their container and await a client. */
     private final MemoryBudget sendBudget;
 
-    RangeReadHandler(Scheduler scheduler, MemoryPool memoryPool) {
+    RangeReadHandler(Scheduler scheduler, MemoryBudget sendBudget) {
         this.scheduler = scheduler;
-        this.sendBudget = memoryPool.createBudget(SEND_BUDGET_BYTES, MemoryPool.Priority.HIGH);
+        this.sendBudget = sendBudget;
     }
 
     void startRead(RequestRouter router, ReadRequest request, StreamObserver<PayloadResponse> observer) {
@@ -92,7 +92,8 @@ final class RangeReadHandler {
         int sizeBytes = bytes.readableBytes();
         if (!sendBudget.tryAcquire(sizeBytes, 0)) {
             throw new RequestException(
-                    ErrorReason.OVERLOADED, "the send budget of " + SEND_BUDGET_BYTES + " bytes is exhausted");
+                    ErrorReason.OVERLOADED,
+                    "the send budget of " + sendBudget.getCapacityBytes() + " bytes is exhausted");
         }
         try {
             for (int index = bytes.readerIndex(); index < bytes.writerIndex(); index += RESPONSE_BYTES) {

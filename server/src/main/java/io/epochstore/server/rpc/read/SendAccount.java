@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.read;
 
 import io.epochstore.core.api.MemoryBudget;
 import java.util.concurrent.atomic.AtomicLong;

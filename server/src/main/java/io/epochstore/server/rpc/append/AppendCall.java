@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.append;
 
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 
@@ -13,6 +13,9 @@ import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendReply;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.runtime.Futures;
+import io.epochstore.server.rpc.call.Calls;
+import io.epochstore.server.rpc.call.RequestRouter;
+import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBuf;

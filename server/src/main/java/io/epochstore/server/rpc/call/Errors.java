@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.call;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
@@ -11,12 +11,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Converts failures to the protocol's typed errors. */
-final class Errors {
+public final class Errors {
     private static final Logger LOG = LoggerFactory.getLogger(Errors.class);
 
     private Errors() {}
 
-    static ErrorDetail toError(Throwable failure) {
+    public static ErrorDetail toError(Throwable failure) {
         String message = String.valueOf(failure.getMessage());
         return switch (failure) {
             case ContainerException exception -> toError(exception.getCode(), message, exception.getOffset());

@@ -1,9 +1,8 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.listener;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstore.core.api.MemoryBudget;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.health.v1.HealthCheckRequest;
@@ -14,43 +13,11 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
-class BufferLimitsTest {
-    @Test
-    void longestPausedStreamsResumeBeyondLimit() {
-        var streams = new PausedStreams();
-        var condition = new CompletableFuture<Boolean>();
-        List<CompletableFuture<?>> pauses = Stream.<CompletableFuture<?>>generate(() -> streams.pauseUntil(condition))
-                .limit(100)
-                .toList();
-
-        assertThat(pauses)
-                .filteredOn(pause -> !pause.isDone())
-                .isEqualTo(pauses.subList(100 - PausedStreams.MAX_STREAMS, 100));
-        condition.complete(true);
-        assertThat(pauses).allMatch(CompletableFuture::isDone);
-    }
-
-    @Test
-    void unsentDataOfManyStalledStreamsIsBounded() {
-        var budget = MemoryBudget.createStandalone(1000);
-        List<SendAccount> accounts =
-                Stream.generate(() -> new SendAccount(budget)).limit(100).toList();
-        accounts.forEach(account -> IntStream.range(0, 20).forEach(_ -> account.tryCharge(100)));
-
-        assertThat(budget.getUsedBytes()).isEqualTo(1500);
-        assertThat(accounts.get(1).getUnsentBytes()).isEqualTo(100);
-        accounts.forEach(SendAccount::releaseAll);
-        assertThat(budget.getUsedBytes()).isZero();
-    }
-
+class PartialRequestLimiterTest {
     @Test
     void requestBeyondPartialBudgetIsRefusedAndReleased() throws Exception {
         var health = new HealthStatusManager();

@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.listener;
 
 import com.google.common.base.Throwables;
 import io.epochstore.protocol.ClusterIdInterceptor;

@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.append;
 
 import io.epochstore.runtime.Futures;
 import java.util.ArrayDeque;

@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.rpc.append;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.listener;
 
 import static com.google.common.base.Preconditions.checkArgument;
 

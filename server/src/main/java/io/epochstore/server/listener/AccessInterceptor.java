@@ -1,4 +1,4 @@
-package io.epochstore.server.rpc;
+package io.epochstore.server.listener;
 
 import static java.util.Objects.requireNonNull;
 
@@ -28,7 +28,7 @@ import java.util.Objects;
  * Authenticates each call once, when it starts. It decides a call about the cluster itself. For a call about segments
  * it supplies the caller's scope, which the container checks against the segment row that the request loads anyway.
  */
-final class AccessInterceptor implements ServerInterceptor {
+public final class AccessInterceptor implements ServerInterceptor {
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
     private static final Context.Key<NameScope> SCOPE = Context.key("name-scope");
@@ -69,7 +69,7 @@ final class AccessInterceptor implements ServerInterceptor {
     }
 
     /** Returns the names that the current call may access. Valid only in a service method. */
-    static NameScope getCallScope() {
+    public static NameScope getCallScope() {
         return requireNonNull(SCOPE.get(), "the current call has no name scope");
     }
 
