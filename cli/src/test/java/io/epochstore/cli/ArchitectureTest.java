@@ -26,11 +26,11 @@ class ArchitectureTest {
     /** The packages of core, lowest layer first. */
     private static final List<List<String>> CORE_LAYERS = List.of(
             List.of("layout", "api"),
-            List.of("table", "chunk", "log", "journal"),
+            List.of("table", "chunk", "log", "journal", "epoch"),
             List.of("metadata", "takeover"),
             List.of("read", "segment"),
-            List.of("checkpoint"),
-            List.of("compaction", "gc"),
+            List.of("commit", "checkpoint"),
+            List.of("command", "compaction", "gc"),
             List.of("container", "fsck"));
 
     /** Calls that the simulator cannot control. */

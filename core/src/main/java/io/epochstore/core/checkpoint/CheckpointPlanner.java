@@ -2,10 +2,10 @@ package io.epochstore.core.checkpoint;
 
 import com.google.common.collect.Lists;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogOperation;
-import io.epochstore.core.segment.EpochContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -2,10 +2,10 @@ package io.epochstore.core.checkpoint;
 
 import com.google.common.collect.Comparators;
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.epoch.EpochContext;
+import io.epochstore.core.epoch.OneShotTimer;
 import io.epochstore.core.segment.CommittedState;
-import io.epochstore.core.segment.EpochContext;
 import io.epochstore.core.segment.LiveChunk;
-import io.epochstore.core.segment.OneShotTimer;
 import io.epochstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayDeque;

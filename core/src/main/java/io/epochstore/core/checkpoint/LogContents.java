@@ -3,11 +3,11 @@ package io.epochstore.core.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.log.LogChunk;
 import io.epochstore.core.log.LogReader;
 import io.epochstore.core.log.SegmentOperations;
-import io.epochstore.core.segment.EpochContext;
 import io.epochstore.core.segment.LiveChunk;
 import io.epochstore.runtime.Parallel;
 import io.netty.buffer.ByteBuf;

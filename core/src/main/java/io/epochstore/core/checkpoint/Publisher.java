@@ -1,12 +1,12 @@
 package io.epochstore.core.checkpoint;
 
+import io.epochstore.core.epoch.EpochContext;
+import io.epochstore.core.epoch.OneShotTimer;
 import io.epochstore.core.journal.JournalEdit;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.TableChunkDescriptor;
 import io.epochstore.core.layout.TableKey;
 import io.epochstore.core.metadata.MetadataBatch;
-import io.epochstore.core.segment.EpochContext;
-import io.epochstore.core.segment.OneShotTimer;
 import io.epochstore.core.table.MergePlan;
 import io.epochstore.core.table.TableStore;
 import io.epochstore.runtime.Futures;

@@ -1,5 +1,6 @@
 package io.epochstore.core.checkpoint;
 
+import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.journal.JournalEdit;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.journal.JournalWriter;
@@ -10,7 +11,6 @@ import io.epochstore.core.layout.SegmentChunkKey;
 import io.epochstore.core.layout.TableKey;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.segment.CommittedState;
-import io.epochstore.core.segment.EpochContext;
 import io.epochstore.core.table.TableStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

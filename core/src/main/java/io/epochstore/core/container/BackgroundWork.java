@@ -5,9 +5,9 @@ import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.MaintenanceHost;
 import io.epochstore.core.compaction.CompactionBacklog;
 import io.epochstore.core.compaction.Compactor;
+import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.gc.GarbageCollection;
 import io.epochstore.core.journal.JournalState;
-import io.epochstore.core.segment.EpochContext;
 import io.epochstore.core.segment.LiveChunk;
 import java.util.List;
 

@@ -3,11 +3,11 @@ package io.epochstore.core.container;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.checkpoint.CheckpointSettings;
+import io.epochstore.core.commit.CommitSettings;
 import io.epochstore.core.compaction.CompactionSettings;
 import io.epochstore.core.gc.GcSettings;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.read.ReadSettings;
-import io.epochstore.core.segment.CommitSettings;
 import io.epochstore.core.table.TableSettings;
 
 /**

@@ -1,5 +1,6 @@
 package io.epochstore.core.segment;
 
+import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.metadata.MetadataView;
@@ -34,16 +35,16 @@ public final class CommittedState implements AutoCloseable {
     }
 
     /** Runs the blocking {@code query} as {@link EpochContext#readLatest} describes. */
-    <T> T read(Function<Snapshot, T> query) {
+    public <T> T read(Function<Snapshot, T> query) {
         return context.readLatest(this::getSnapshot, query);
     }
 
     /** Returns the size of the snapshot's log. Call it on the epoch's executor. */
-    long getLogBytes() {
+    public long getLogBytes() {
         return logBytes;
     }
 
-    void appendChunk(LiveChunk chunk) {
+    public void appendChunk(LiveChunk chunk) {
         List<LiveChunk> log = new ArrayList<>(snapshot.log());
         log.add(chunk);
         logBytes += chunk.getHeader().sizeBytes();

@@ -20,7 +20,7 @@ public final class LiveChunk {
     }
 
     /** Takes ownership of {@code content}. */
-    LiveChunk(LogChunk content, long chargedBytes) {
+    public LiveChunk(LogChunk content, long chargedBytes) {
         this.header = content.header();
         this.chargedBytes = chargedBytes;
         this.content = content;

@@ -17,13 +17,13 @@ public final class MemoryAccount {
      * The charge for an operation besides its payload. It is several times the operation's heap size, because the budget
      * is sized for direct memory: a budget full of one-byte appends must still fit in the smaller heap.
      */
-    static final int OPERATION_BYTES = 768;
+    public static final int OPERATION_BYTES = 768;
 
     /** The part of that charge that a committed append keeps: its encoded header, in the chunk and on the heap. */
-    static final int COMMITTED_APPEND_BYTES = 384;
+    public static final int COMMITTED_APPEND_BYTES = 384;
 
     /** The charge for an operation that may contain a segment name. */
-    static final int NAMED_OPERATION_BYTES = OPERATION_BYTES + Limits.MAX_NAME_BYTES;
+    public static final int NAMED_OPERATION_BYTES = OPERATION_BYTES + Limits.MAX_NAME_BYTES;
 
     /** An append holds about 300 bytes of heap until its reply. This limits all of them to a seventh of the budget. */
     private static final int MIN_WAITING_APPEND_BYTES = 2048;
@@ -38,11 +38,11 @@ public final class MemoryAccount {
     }
 
     /** Returns the charge for a batch of appends from its arrival to its reply. */
-    static long computeBatchCharge(long appendCount, long payloadBytes) {
+    public static long computeBatchCharge(long appendCount, long payloadBytes) {
         return Math.max(payloadBytes + appendCount * OPERATION_BYTES, appendCount * MIN_WAITING_APPEND_BYTES);
     }
 
-    boolean tryCharge(long bytes) {
+    public boolean tryCharge(long bytes) {
         long previousBytes = chargedBytes.getAndAdd(bytes);
         boolean withinShare = previousBytes == 0
                 || previousBytes + bytes <= budget.getEffectiveCapacityBytes() / 4 * 3
@@ -54,7 +54,7 @@ public final class MemoryAccount {
         return false;
     }
 
-    void release(long bytes) {
+    public void release(long bytes) {
         if (bytes != 0) {
             chargedBytes.addAndGet(-bytes);
             budget.release(bytes);

@@ -2,6 +2,7 @@ package io.epochstore.core.segment;
 
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.read.SegmentReader;
 import io.epochstore.runtime.Futures;
 import io.netty.buffer.ByteBuf;

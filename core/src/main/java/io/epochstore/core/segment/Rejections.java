@@ -8,14 +8,14 @@ import io.epochstore.core.api.NameScope;
 import org.jspecify.annotations.Nullable;
 
 /** The argument and state checks that mutations and queries share. Each throws {@link ContainerException}. */
-final class Rejections {
+public final class Rejections {
     private Rejections() {}
 
     static ContainerException newInvalidArgument(String message) {
         return new ContainerException(ErrorCode.INVALID_ARGUMENT, message);
     }
 
-    static void checkName(String name) {
+    public static void checkName(String name) {
         if (name.isEmpty()) {
             throw newInvalidArgument("name is empty");
         }
@@ -36,26 +36,26 @@ final class Rejections {
         }
     }
 
-    static void checkAtLeast(String parameter, long value, long minimum) {
+    public static void checkAtLeast(String parameter, long value, long minimum) {
         if (value < minimum) {
             throw newInvalidArgument(parameter + " is " + value + "; the minimum is " + minimum);
         }
     }
 
-    static void checkAtMost(String parameter, long value, long maximum) {
+    public static void checkAtMost(String parameter, long value, long maximum) {
         if (value > maximum) {
             throw newInvalidArgument(parameter + " is " + value + "; the maximum is " + maximum);
         }
     }
 
-    static SegmentState requireSegment(long segmentId, @Nullable SegmentState segment) {
+    public static SegmentState requireSegment(long segmentId, @Nullable SegmentState segment) {
         if (segment == null || segment.isDeleted()) {
             throw new ContainerException(ErrorCode.SEGMENT_NOT_FOUND, "segment " + segmentId + " does not exist");
         }
         return segment;
     }
 
-    static void checkAccess(String nameOrPrefix, NameScope scope) {
+    public static void checkAccess(String nameOrPrefix, NameScope scope) {
         if (!scope.contains(nameOrPrefix)) {
             throw newAccessDenied("'" + nameOrPrefix + "'");
         }
@@ -66,14 +66,14 @@ final class Rejections {
                 ErrorCode.ACCESS_DENIED, "no grant of the caller permits this request on " + subject);
     }
 
-    static ContainerException newVersionMismatch(String subject, long expectedVersion, long currentVersion) {
+    public static ContainerException newVersionMismatch(String subject, long expectedVersion, long currentVersion) {
         return new ContainerException(
                 ErrorCode.VERSION_MISMATCH,
                 subject + " has version " + currentVersion + "; the request states " + expectedVersion,
                 currentVersion);
     }
 
-    static void checkWithinLength(SegmentState segment, long offset) {
+    public static void checkWithinLength(SegmentState segment, long offset) {
         if (offset > segment.getLength()) {
             throw new ContainerException(
                     ErrorCode.OFFSET_OUT_OF_RANGE,

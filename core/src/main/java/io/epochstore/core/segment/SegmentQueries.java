@@ -8,6 +8,8 @@ import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.epoch.EpochContext;
+import io.epochstore.core.epoch.OwnershipConfirmer;
 import io.epochstore.core.metadata.SegmentRow;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

@@ -1,6 +1,7 @@
 package io.epochstore.core.segment;
 
 import io.epochstore.core.chunk.ChunkReader;
+import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.log.LogChunk;
 import io.epochstore.core.log.LogReader;

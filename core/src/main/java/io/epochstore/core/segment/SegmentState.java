@@ -10,7 +10,7 @@ import io.epochstore.core.log.SegmentOperations;
 import io.epochstore.core.metadata.SegmentRow;
 
 /** A segment row with later log operations applied. Serving and replay share {@link #apply}. Not thread-safe. */
-final class SegmentState {
+public final class SegmentState {
     private final long id;
     private final String name;
     private final long creationToken;
@@ -36,7 +36,7 @@ final class SegmentState {
         retentionVersion = row.retentionVersion();
     }
 
-    SegmentState(LogOperation.CreateSegment create) {
+    public SegmentState(LogOperation.CreateSegment create) {
         this(new SegmentRow(
                 create.segmentId(),
                 create.name(),
@@ -48,7 +48,7 @@ final class SegmentState {
                 0));
     }
 
-    void apply(LogOperation operation) {
+    public void apply(LogOperation operation) {
         checkState(!isDeleted(), "%s follows the deletion of its segment", operation);
         switch (operation) {
             case LogOperation.AppendData append -> appendBytes(append.offset(), append.length());
@@ -63,7 +63,7 @@ final class SegmentState {
         }
     }
 
-    void appendBytes(long offset, int byteCount) {
+    public void appendBytes(long offset, int byteCount) {
         checkState(state == SegmentRow.State.OPEN, "segment %s is appended to in state %s", id, state);
         checkState(offset == length, "offset %s does not continue a segment of length %s", offset, length);
         length += byteCount;
@@ -81,37 +81,37 @@ final class SegmentState {
         }
     }
 
-    long getId() {
+    public long getId() {
         return id;
     }
 
-    String getName() {
+    public String getName() {
         return name;
     }
 
-    long getCreationToken() {
+    public long getCreationToken() {
         return creationToken;
     }
 
-    long getStartOffset() {
+    public long getStartOffset() {
         return startOffset;
     }
 
-    long getLength() {
+    public long getLength() {
         return length;
     }
 
-    RetentionPolicy getRetention() {
+    public RetentionPolicy getRetention() {
         return retention;
     }
 
-    long getRetentionVersion() {
+    public long getRetentionVersion() {
         return retentionVersion;
     }
 
     /** Throws {@code ACCESS_DENIED}, which does not reveal the name, unless {@code scope} contains this segment. */
     @SuppressWarnings("ReferenceEquality") // Identity is only a shortcut for the comparison of names.
-    void checkAccess(NameScope scope) {
+    public void checkAccess(NameScope scope) {
         if (scope != verifiedScope) {
             if (!scope.contains(name)) {
                 throw Rejections.newAccessDenied("segment " + id);
@@ -120,11 +120,11 @@ final class SegmentState {
         }
     }
 
-    boolean isSealed() {
+    public boolean isSealed() {
         return state == SegmentRow.State.SEALED;
     }
 
-    boolean isDeleted() {
+    public boolean isDeleted() {
         return state == SegmentRow.State.DELETED;
     }
 
@@ -133,7 +133,7 @@ final class SegmentState {
                 id, name, creationToken, state, startOffset, length, retention, lastCommitTimeMillis, retentionVersion);
     }
 
-    SegmentInfo toInfo() {
+    public SegmentInfo toInfo() {
         return new SegmentInfo(id, name, startOffset, length, isSealed(), retention);
     }
 }

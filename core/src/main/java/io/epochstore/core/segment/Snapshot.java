@@ -38,7 +38,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     /** The container-wide values that the log advances. */
-    record Counters(long nextSerial, long lastCommitTimeMillis) {}
+    public record Counters(long nextSerial, long lastCommitTimeMillis) {}
 
     /** One segment's part of a live log chunk. */
     record Section(LiveChunk chunk, SegmentOperations operations) {
@@ -69,7 +69,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     /** Returns those of the segments that have a row, deleted ones included. */
-    Map<Long, SegmentState> loadSegments(List<Long> segmentIds) {
+    public Map<Long, SegmentState> loadSegments(List<Long> segmentIds) {
         Map<Long, SegmentState> segments = loadStoredSegments(segmentIds);
         for (long segmentId : segmentIds) {
             findSections(segmentId)
@@ -97,7 +97,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     /** Returns the existing segments that have one of the distinct {@code names}. */
-    Map<String, SegmentState> loadSegmentsByName(List<String> names) {
+    public Map<String, SegmentState> loadSegmentsByName(List<String> names) {
         Map<String, SegmentState> segments = new LinkedHashMap<>();
         if (!names.isEmpty()) {
             Map<String, Optional<Long>> changes = getNameChanges();
@@ -127,7 +127,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     /** Returns those of the writers that exist. */
-    Map<WriterKey, WriterState> loadWriters(List<WriterKey> keys) {
+    public Map<WriterKey, WriterState> loadWriters(List<WriterKey> keys) {
         Map<WriterKey, WriterState> writers = new LinkedHashMap<>();
         keys.forEach(key -> writers.put(key, new WriterState()));
         for (long segmentId : keys.stream().map(WriterKey::segmentId).distinct().toList()) {
@@ -163,7 +163,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         }
     }
 
-    Counters loadCounters() {
+    public Counters loadCounters() {
         long nextSerial = Math.max(1, tables.getCounter(Counter.NEXT_SERIAL));
         long lastCommitTimeMillis = tables.getCounter(Counter.LAST_COMMIT_TIME);
         for (LiveChunk chunk : log) {

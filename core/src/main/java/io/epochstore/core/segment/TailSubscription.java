@@ -1,6 +1,7 @@
 package io.epochstore.core.segment;
 
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.epoch.OneShotTimer;
 import io.epochstore.core.read.SegmentReader;
 import org.jspecify.annotations.Nullable;
 

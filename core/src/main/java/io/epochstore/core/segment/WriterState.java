@@ -17,7 +17,7 @@ import java.util.OptionalLong;
  * <p>Replay starts from an empty state, since operations carry their resulting values. The stored row is merged
  * afterwards, so a row that expired while its writer was being reopened does no harm.
  */
-final class WriterState {
+public final class WriterState {
     private static final int MIN_FREE_OFFSETS = 4;
 
     private long generation;
@@ -62,12 +62,12 @@ final class WriterState {
         endIndex = offsets.length;
     }
 
-    void applyOpen(LogOperation.OpenWriter open) {
+    public void applyOpen(LogOperation.OpenWriter open) {
         continueFrom(open.generation(), open.lastSequence());
         openToken = OptionalLong.of(open.openToken());
     }
 
-    void applyAppend(LogOperation.AppendData append) {
+    public void applyAppend(LogOperation.AppendData append) {
         continueFrom(append.generation(), append.sequence() - 1);
         if (endIndex == offsets.length) {
             makeRoomForOffset();
@@ -113,20 +113,20 @@ final class WriterState {
         lastActiveTimeMillis = commitTimeMillis;
     }
 
-    long getGeneration() {
+    public long getGeneration() {
         return generation;
     }
 
-    long getOpenToken() {
+    public long getOpenToken() {
         return openToken.orElse(0);
     }
 
-    long getLastSequence() {
+    public long getLastSequence() {
         return lastSequence;
     }
 
     /** Returns the offset of the applied {@code sequence}, or empty if it is no longer retryable. */
-    OptionalLong findOffset(long sequence) {
+    public OptionalLong findOffset(long sequence) {
         long distance = lastSequence - sequence;
         return distance < endIndex - startIndex
                 ? OptionalLong.of(offsets[endIndex - 1 - (int) distance])

@@ -1,6 +1,6 @@
 /**
- * The request paths of one epoch. Mutations pass through the state machine and group commit into the log. Queries and
- * tails read immutable snapshots of the committed state.
+ * The committed state of a container's segments and writers: immutable snapshots of the tables and the live log, and the
+ * rows that they yield. Commands, queries and checkpoints all read it.
  */
 @NullMarked
 package io.epochstore.core.segment;

@@ -1,13 +1,13 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.checkpoint.CheckpointSettings;
+import io.epochstore.core.commit.CommitPolicy;
+import io.epochstore.core.commit.CommitSettings;
 import io.epochstore.core.compaction.CompactionSettings;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.MemorySettings;
 import io.epochstore.core.gc.GcSettings;
 import io.epochstore.core.read.ReadSettings;
-import io.epochstore.core.segment.CommitPolicy;
-import io.epochstore.core.segment.CommitSettings;
 import io.epochstore.core.table.TableSettings;
 import java.time.Duration;
 import java.util.List;

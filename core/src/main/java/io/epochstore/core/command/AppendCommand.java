@@ -1,4 +1,4 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.command;
 
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.ContainerException;
@@ -6,6 +6,10 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.segment.MemoryAccount;
+import io.epochstore.core.segment.Rejections;
+import io.epochstore.core.segment.SegmentState;
+import io.epochstore.core.segment.WriterState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -34,7 +38,7 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
 
     /** Runs on the thread that received the payloads, while they are still in its processor's cache. */
     @Override
-    long validate() {
+    protected long validate() {
         Rejections.checkAtMost("batch item count", appends.size(), Limits.MAX_BATCH_ITEMS);
 
         long validPayloadBytes = 0;
@@ -113,7 +117,7 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
     }
 
     @Override
-    void releasePayloads() {
+    protected void releasePayloads() {
         Runnable releaser = payloadReleaser;
         payloadReleaser = null;
         // The command lives until its commit, and must not keep a heap request reachable meanwhile.

@@ -1,4 +1,4 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.epoch;
 
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.SerialExecutor;

@@ -1,10 +1,12 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.command;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterOpening;
+import io.epochstore.core.segment.MemoryAccount;
+import io.epochstore.core.segment.Rejections;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,7 +21,7 @@ public final class OpenWritersCommand extends Command<List<Outcome<OpenedWriter>
     }
 
     @Override
-    long validate() {
+    protected long validate() {
         Rejections.checkAtMost("batch item count", openings.size(), Limits.MAX_BATCH_ITEMS);
         return (long) Math.max(1, openings.size()) * MemoryAccount.OPERATION_BYTES;
     }

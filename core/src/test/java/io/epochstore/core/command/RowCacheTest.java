@@ -1,4 +1,4 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,7 +1,8 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.command;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstore.core.segment.Rejections;
 import java.util.Arrays;
 
 /**

@@ -1,9 +1,12 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.command;
 
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.log.LogOperation;
 import io.epochstore.core.metadata.SegmentRow;
+import io.epochstore.core.segment.MemoryAccount;
+import io.epochstore.core.segment.Rejections;
+import io.epochstore.core.segment.SegmentState;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -75,7 +78,7 @@ public final class SegmentCommand extends Command<SegmentInfo> {
     }
 
     @Override
-    long validate() {
+    protected long validate() {
         return MemoryAccount.NAMED_OPERATION_BYTES;
     }
 

@@ -1,4 +1,4 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.commit;
 
 import static com.google.common.base.Preconditions.checkArgument;
 

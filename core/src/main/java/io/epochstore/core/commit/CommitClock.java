@@ -1,4 +1,4 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.commit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;

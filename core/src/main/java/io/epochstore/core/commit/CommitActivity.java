@@ -1,4 +1,4 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.commit;
 
 import io.epochstore.runtime.Clock;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.epoch;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ public final class OwnershipConfirmer {
     }
 
     /** Returns a future that completes once ownership is confirmed. If ownership is lost, the epoch stops instead. */
-    CompletableFuture<Void> confirmOwnership() {
+    public CompletableFuture<Void> confirmOwnership() {
         var confirmation = new CompletableFuture<Void>();
         synchronized (this) {
             if (nextConfirmation != null) {

@@ -1,7 +1,9 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.command;
 
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.segment.MemoryAccount;
+import io.epochstore.core.segment.Rejections;
 import java.util.OptionalLong;
 
 /** Creates a segment. */
@@ -19,7 +21,7 @@ public final class CreateCommand extends Command<SegmentInfo> {
     }
 
     @Override
-    long validate() {
+    protected long validate() {
         Rejections.checkName(name);
         Rejections.checkAccess(name, getScope());
         return MemoryAccount.NAMED_OPERATION_BYTES;

@@ -1,8 +1,20 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.command;
 
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.commit.CommitActivity;
+import io.epochstore.core.commit.CommitClock;
+import io.epochstore.core.commit.CommitListener;
+import io.epochstore.core.commit.CommitPacer;
+import io.epochstore.core.commit.CommitSettings;
+import io.epochstore.core.commit.GroupCommit;
+import io.epochstore.core.epoch.EpochContext;
+import io.epochstore.core.epoch.OneShotTimer;
+import io.epochstore.core.epoch.OwnershipConfirmer;
+import io.epochstore.core.segment.CommittedState;
+import io.epochstore.core.segment.MemoryAccount;
+import io.epochstore.core.segment.Snapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -173,7 +185,10 @@ public final class CommandProcessor {
     private void applyLoadedCommands() {
         long endSerial = blockedSerials.isEmpty() ? nextSerial : blockedSerials.first();
         for (long serial = nextSerial - queue.size(); !suspended && serial < endSerial && log.hasRoom(); serial++) {
-            log.applyCommand(queue.removeFirst(), serial, machine);
+            Command<?> command = queue.removeFirst();
+            log.beginRequest(command, serial);
+            command.execute(machine, serial);
+            log.endRequest();
         }
     }
 

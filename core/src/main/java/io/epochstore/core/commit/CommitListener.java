@@ -1,4 +1,6 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.commit;
+
+import io.epochstore.core.segment.LiveChunk;
 
 /** Observes the log of an epoch. Called on the epoch's executor. */
 public interface CommitListener {

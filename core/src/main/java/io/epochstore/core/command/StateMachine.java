@@ -1,4 +1,4 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.command;
 
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.ContainerException;
@@ -8,8 +8,14 @@ import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
+import io.epochstore.core.commit.GroupCommit;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.log.LogOperation;
+import io.epochstore.core.segment.MemoryAccount;
+import io.epochstore.core.segment.Rejections;
+import io.epochstore.core.segment.SegmentState;
+import io.epochstore.core.segment.Snapshot;
+import io.epochstore.core.segment.WriterState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

@@ -1,41 +1,34 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.commit;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
-import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.segment.MemoryAccount;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One mutation request. It is admitted on the caller's thread and afterwards confined to the container's executor.
- *
- * <p>All operations of a command go into one log chunk.
+ * The memory charge and the withheld outcome of one mutation request. It is admitted on the caller's thread and
+ * afterwards confined to the container's executor.
  */
-public abstract sealed class Command<T> permits AppendCommand, OpenWritersCommand, CreateCommand, SegmentCommand {
+public abstract class PendingRequest<T> {
     private final CompletableFuture<T> future = new CompletableFuture<>();
     private @Nullable MemoryAccount account;
     private long chargedBytes;
-    private NameScope scope = NameScope.ALL;
     private @Nullable Outcome<T> outcome;
 
     public final CompletableFuture<T> getFuture() {
         return future;
     }
 
-    /** Restricts the command to the segments in {@code scope}. Call it before {@link #admit}. */
-    public final void setScope(NameScope scope) {
-        this.scope = scope;
+    public final long getChargedBytes() {
+        return chargedBytes;
     }
 
-    final NameScope getScope() {
-        return scope;
-    }
-
-    /** Validates the command and charges its memory. Returns false after failing it. */
+    /** Validates the request and charges its memory. Returns false after failing it. */
     public final boolean admit(MemoryAccount memoryAccount) {
         long sizeBytes;
         try {
@@ -54,38 +47,24 @@ public abstract sealed class Command<T> permits AppendCommand, OpenWritersComman
         return true;
     }
 
-    /** Answers with {@code failure}, whether or not the command has been applied. */
+    /** Answers with {@code failure}, whether or not the request has been applied. */
     public final void fail(ContainerException failure) {
         releaseResources();
         future.completeExceptionally(failure);
     }
 
-    /** Checks what needs no state, and returns an upper bound on the charge of the command's operations. */
-    abstract long validate();
-
-    /** Pins every row that {@link #apply} reads. */
-    abstract void pinRows(StateMachine machine, long serial);
-
-    /** Applies the command to loaded rows. Throws {@link ContainerException} only before any change. */
-    abstract T apply(StateMachine machine, long serial);
+    /** Checks what needs no state, and returns an upper bound on the charge of the request's operations. */
+    protected abstract long validate();
 
     /** Returns borrowed request buffers. Idempotent. */
-    void releasePayloads() {}
+    protected void releasePayloads() {}
 
-    /** Applies the command and keeps its outcome for {@link #reply}. */
-    final void execute(StateMachine machine, long serial) {
-        try {
-            outcome = new Outcome.Success<>(apply(machine, serial));
-        } catch (ContainerException rejection) {
-            outcome = toFailure(rejection);
-        }
+    /** Keeps {@code newOutcome} for {@link #reply}. */
+    protected final void setOutcome(Outcome<T> newOutcome) {
+        outcome = newOutcome;
     }
 
-    final long getChargedBytes() {
-        return chargedBytes;
-    }
-
-    /** Passes part of the charge to the log chunk that holds the command's operations. */
+    /** Passes part of the charge to the log chunk that holds the request's operations. */
     final void transferCharge(long bytes) {
         checkState(bytes <= chargedBytes, "operations need %s bytes, but %s are charged", bytes, chargedBytes);
         chargedBytes -= bytes;
@@ -99,11 +78,6 @@ public abstract sealed class Command<T> permits AppendCommand, OpenWritersComman
         } catch (ContainerException rejection) {
             future.completeExceptionally(rejection);
         }
-    }
-
-    static <V> Outcome<V> toFailure(ContainerException rejection) {
-        return new Outcome.Failure<>(
-                rejection.getCode(), String.valueOf(rejection.getMessage()), rejection.getOffset());
     }
 
     private void releaseResources() {

@@ -1,11 +1,17 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.commit;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.epoch.EpochContext;
+import io.epochstore.core.epoch.OneShotTimer;
+import io.epochstore.core.epoch.OwnershipConfirmer;
 import io.epochstore.core.log.LogBatch;
 import io.epochstore.core.log.LogChunk;
 import io.epochstore.core.log.LogOperation;
 import io.epochstore.core.log.LogWriter;
+import io.epochstore.core.segment.CommittedState;
+import io.epochstore.core.segment.LiveChunk;
+import io.epochstore.core.segment.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,13 +23,13 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects operations into log chunks, and answers commands when it is safe. Confined to the epoch's executor.
+ * Collects operations into log chunks, and answers requests when it is safe. Confined to the epoch's executor.
  *
  * <p>A reply waits for every operation applied before it, and for proof of ownership after its request arrived. The
- * commit of the open chunk gives both, since its first PUT has not begun. A command that finds no open chunk and adds
+ * commit of the open chunk gives both, since its first PUT has not begun. A request that finds no open chunk and adds
  * nothing to one (a retry or a rejection) waits for an ownership probe and for the chunks already in flight.
  */
-final class GroupCommit implements LogWriter.Listener {
+public final class GroupCommit implements LogWriter.Listener {
     /** Bounds the part of a log chunk that is not charged to its operations. */
     private static final int CHUNK_OVERHEAD_BYTES = 256;
 
@@ -37,7 +43,7 @@ final class GroupCommit implements LogWriter.Listener {
     private final CommitListener listener;
     private final LogWriter writer;
     private final Deque<Group> inFlight = new ArrayDeque<>();
-    private final Set<Command<?>> unconfirmed = new LinkedHashSet<>();
+    private final Set<PendingRequest<?>> unconfirmed = new LinkedHashSet<>();
     private final OneShotTimer timer;
     private LogBatch openBatch = new LogBatch();
     private Group open = new Group();
@@ -48,16 +54,16 @@ final class GroupCommit implements LogWriter.Listener {
     private @Nullable CompletableFuture<Void> drained;
     private volatile long committedOffset;
 
-    /** The commands that the commit of one log chunk answers. */
+    /** The requests that the commit of one log chunk answers. */
     private static final class Group {
-        final List<Command<?>> commands = new ArrayList<>();
+        final List<PendingRequest<?>> requests = new ArrayList<>();
         long firstSerial;
         long chargedBytes;
         long payloadBytes;
         long writeNanos;
     }
 
-    GroupCommit(
+    public GroupCommit(
             EpochContext context,
             CommitSettings settings,
             CommitPacer pacer,
@@ -85,80 +91,81 @@ final class GroupCommit implements LogWriter.Listener {
     }
 
     /** Returns the lowest uncommitted log slot. Thread-safe. */
-    long getCommittedOffset() {
+    public long getCommittedOffset() {
         return committedOffset;
     }
 
-    /** Returns the highest serial up to which all commands are applied and all their operations committed. */
-    long getCommittedSerial() {
+    /** Returns the highest serial up to which all requests are applied and all their operations committed. */
+    public long getCommittedSerial() {
         Group oldest = inFlight.isEmpty() ? open : inFlight.getFirst();
-        return oldest.commands.isEmpty() ? appliedSerial : oldest.firstSerial - 1;
+        return oldest.requests.isEmpty() ? appliedSerial : oldest.firstSerial - 1;
     }
 
-    boolean hasOpenChunk() {
+    public boolean hasOpenChunk() {
         return !openBatch.isEmpty();
     }
 
-    boolean hasRoom() {
+    public boolean hasRoom() {
         return open.chargedBytes < settings.maxChunkBytes();
     }
 
     /** Keeps commit times from decreasing, across epochs too, so that a lookup by time can use binary search. */
-    void advanceCommitTime(long timeMillis) {
+    public void advanceCommitTime(long timeMillis) {
         commitTimeMillis = Math.max(commitTimeMillis, timeMillis);
         commitClock.raiseAnchor(timeMillis);
     }
 
-    void addOperation(LogOperation operation, int chargeBytes) {
+    public void addOperation(LogOperation operation, int chargeBytes) {
         openBatch.add(operation);
         chargeOperation(chargeBytes);
     }
 
-    void addAppend(LogOperation.AppendData append, ByteBuf payloads, int payloadIndex) {
+    public void addAppend(LogOperation.AppendData append, ByteBuf payloads, int payloadIndex) {
         openBatch.addAppend(append, payloads, payloadIndex);
         open.payloadBytes += append.length();
         chargeOperation(append.length() + MemoryAccount.OPERATION_BYTES);
     }
 
     private void chargeOperation(int bytes) {
-        open.commands.getLast().transferCharge(bytes);
+        open.requests.getLast().transferCharge(bytes);
         open.chargedBytes += bytes;
     }
 
-    /** Applies {@code command}, and takes over the duty to answer it. */
-    void applyCommand(Command<?> command, long serial, StateMachine machine) {
-        if (open.commands.isEmpty()) {
+    /** Takes over the duty to answer {@code request}. The operations added until {@link #endRequest} belong to it. */
+    public void beginRequest(PendingRequest<?> request, long serial) {
+        if (open.requests.isEmpty()) {
             open.firstSerial = serial;
         }
-        open.commands.add(command);
-        command.execute(machine, serial);
+        open.requests.add(request);
         appliedSerial = serial;
+    }
+
+    public void endRequest() {
         if (openBatch.isEmpty()) {
-            open.commands.clear();
-            replyAfterConfirmation(command);
+            replyAfterConfirmation(open.requests.removeLast());
         } else if (open.chargedBytes >= settings.targetChunkBytes()) {
             writeIfDue();
         }
     }
 
-    private void replyAfterConfirmation(Command<?> command) {
-        unconfirmed.add(command);
-        command.releasePayloads();
+    private void replyAfterConfirmation(PendingRequest<?> request) {
+        unconfirmed.add(request);
+        request.releasePayloads();
         long requiredOffset = writer.getNextOffset();
         context.executeAfter(confirmer.confirmOwnership(), _ -> {
-            if (!unconfirmed.remove(command)) {
+            if (!unconfirmed.remove(request)) {
                 return;
             }
             if (committedOffset >= requiredOffset) {
-                command.reply();
+                request.reply();
             } else {
-                inFlight.getLast().commands.add(command);
+                inFlight.getLast().requests.add(request);
             }
         });
     }
 
     /** Writes the open chunk if it is due and a slot is available. The first chunk after an idle interval is due at once. */
-    void writeIfDue() {
+    public void writeIfDue() {
         long delayNanos = pacer.getDelayNanos(open.payloadBytes);
         if (delayNanos <= 0 || open.chargedBytes >= settings.targetChunkBytes()) {
             writeIfSlotAvailable();
@@ -194,7 +201,7 @@ final class GroupCommit implements LogWriter.Listener {
         commitTimeMillis = Math.max(commitTimeMillis, commitClock.readTimeMillis());
         writer.write(openBatch, commitTimeMillis);
         inFlight.addLast(takeOpenGroup());
-        inFlight.getLast().commands.forEach(Command::releasePayloads);
+        inFlight.getLast().requests.forEach(PendingRequest::releasePayloads);
     }
 
     private Group takeOpenGroup() {
@@ -215,7 +222,7 @@ final class GroupCommit implements LogWriter.Listener {
         committedOffset = writer.getCommittedOffset();
         state.appendChunk(chunk);
         account.release(requestBytes);
-        group.commands.forEach(Command::reply);
+        group.requests.forEach(PendingRequest::reply);
         listener.onCommitted(chunk, latencyNanos);
         if (drained != null && inFlight.isEmpty()) {
             drained.complete(null);
@@ -228,18 +235,18 @@ final class GroupCommit implements LogWriter.Listener {
     }
 
     /**
-     * Writes the open chunk if a slot is available, or else fails its commands with {@code refusal}. Returns a future
-     * that completes when all written chunks have committed. No command may be applied afterwards.
+     * Writes the open chunk if a slot is available, or else fails its requests with {@code refusal}. Returns a future
+     * that completes when all written chunks have committed. No request may be applied afterwards.
      */
-    CompletableFuture<Void> drain(ContainerException refusal) {
+    public CompletableFuture<Void> drain(ContainerException refusal) {
         writeIfSlotAvailable();
         failGroup(takeOpenGroup(), refusal);
         drained = inFlight.isEmpty() ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
         return drained;
     }
 
-    /** Fails the commands of written chunks with {@code OUTCOME_UNKNOWN}, and all others with {@code refusal}. */
-    void close(ContainerException refusal) {
+    /** Fails the requests of written chunks with {@code OUTCOME_UNKNOWN}, and all others with {@code refusal}. */
+    public void close(ContainerException refusal) {
         timer.cancel();
         writer.close();
         var unknown = new ContainerException(
@@ -248,12 +255,12 @@ final class GroupCommit implements LogWriter.Listener {
             failGroup(inFlight.removeFirst(), unknown);
         }
         failGroup(takeOpenGroup(), refusal);
-        unconfirmed.forEach(command -> command.fail(refusal));
+        unconfirmed.forEach(request -> request.fail(refusal));
         unconfirmed.clear();
     }
 
     private void failGroup(Group group, ContainerException failure) {
         account.release(group.chargedBytes);
-        group.commands.forEach(command -> command.fail(failure));
+        group.requests.forEach(request -> request.fail(failure));
     }
 }
