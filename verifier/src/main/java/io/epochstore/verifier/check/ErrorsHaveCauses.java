@@ -16,7 +16,12 @@ final class ErrorsHaveCauses implements Guarantee {
     public void checkHistory(RecordedHistory history, Consumer<String> violations) {
         List<Call> corruptions = history.findFaults(FaultKind.STORE_CORRUPT_READS);
         for (Call call : history.calls()) {
-            if (call.result() instanceof Result.Refused refused && !isExpected(call, refused.reason(), corruptions)) {
+            boolean expected = switch (call.result()) {
+                case Result.Refused refused -> isExpected(call, refused.reason(), corruptions);
+                case Result.Unknown(String message) -> !message.startsWith(ErrorReason.INTERNAL + ":");
+                default -> true;
+            };
+            if (!expected) {
                 violations.accept("unexpected error in " + call);
             }
         }
@@ -25,6 +30,8 @@ final class ErrorsHaveCauses implements Guarantee {
     private static boolean isExpected(Call call, ErrorReason reason, List<Call> corruptions) {
         return switch (reason) {
             case INTERNAL, INVALID_ARGUMENT, CHECKSUM_MISMATCH, APPEND_TOO_LARGE, SEQUENCE_GAP -> false;
+            // Raw clients acknowledge no sequence.
+            case SEQUENCE_EXPIRED -> !call.client().startsWith(Call.RAW_CLIENT_PREFIX);
             case DATA_CORRUPTED ->
                 corruptions.stream()
                         .anyMatch(fault -> fault.startMicros() <= call.endMicros()

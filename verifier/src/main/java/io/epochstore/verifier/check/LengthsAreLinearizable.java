@@ -31,6 +31,8 @@ final class LengthsAreLinearizable implements SegmentGuarantee {
                 case Request.Append append
                 when call.wasRefusedWith(ErrorReason.OFFSET_MISMATCH) ->
                     length.addLowerBound(call, append.expectedOffset() + 1);
+                case Request.FindOffset _
+                when call.result() instanceof Result.Offset(long offset) -> length.addLowerBound(call, offset);
                 case Request.Read read when outOfRange -> length.addUpperBound(call, read.offset() - 1);
                 case Request.Tail tail when outOfRange -> length.addUpperBound(call, tail.offset() - 1);
                 case Request.Truncate truncate when outOfRange -> length.addUpperBound(call, truncate.offset() - 1);

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** While a segment exists, its name resolves to it, cannot be created again, and is in every listing. */
+/** While a segment exists, its name resolves to it, cannot be created again, and is in every listing. No listing has a deleted segment. */
 final class NamesResolveToLiveSegments implements Guarantee {
     @Override
     public void checkHistory(RecordedHistory history, Consumer<String> violations) {
@@ -31,7 +31,24 @@ final class NamesResolveToLiveSegments implements Guarantee {
                     .filter(call -> omitsSegment(call, segment.segmentId))
                     .forEach(call ->
                             violations.accept("segment %s existed throughout %s".formatted(segment.segmentId, call)));
+            checkListingsAfterDeletion(
+                    segment, callsByRequest.getOrDefault(new Request.ListSegments(), List.of()), violations);
         }
+    }
+
+    private static void checkListingsAfterDeletion(
+            SegmentHistory segment, List<Call> listings, Consumer<String> violations) {
+        long deletedMicros = segment.calls.stream()
+                .filter(SealsAndDeletionsAreFinal::observesDeletion)
+                .mapToLong(Call::endMicros)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        listings.stream()
+                .filter(call -> call.startMicros() > deletedMicros
+                        && call.hasSucceeded()
+                        && !omitsSegment(call, segment.segmentId))
+                .forEach(call ->
+                        violations.accept("segment %s was deleted before %s".formatted(segment.segmentId, call)));
     }
 
     private static boolean omitsSegment(Call call, long segmentId) {

@@ -47,6 +47,9 @@ final class ReadsAreContiguous implements SegmentGuarantee {
     /** A partial append between two others needs no check here, because it overlaps one of them. */
     private static void checkFragments(
             SegmentHistory segment, Call call, Result.Data data, Consumer<String> violations) {
+        if (call.request() instanceof Request.Read read && data.computeEndOffset() > read.offset() + read.maxLength()) {
+            violations.accept(call + " returned more than maxLength bytes");
+        }
         for (Fragment fragment : data.fragments()) {
             boolean sent = segment.findFirstAttempt(fragment.payloadId())
                     .filter(attempt -> attempt.request() instanceof Request.Append append

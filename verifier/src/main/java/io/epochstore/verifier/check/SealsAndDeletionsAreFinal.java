@@ -22,8 +22,7 @@ final class SealsAndDeletionsAreFinal implements SegmentGuarantee {
             } else if (call.result() instanceof Result.Description) {
                 sealedFlag.addUpperBound(call, 0);
             }
-            if (call.wasRefusedWith(ErrorReason.SEGMENT_NOT_FOUND)
-                    || (call.request() instanceof Request.Delete && call.hasSucceeded())) {
+            if (observesDeletion(call)) {
                 deletedFlag.addLowerBound(call, 1);
             } else if (call.hasSucceeded() && !isEmptyTail(call)) {
                 deletedFlag.addUpperBound(call, 0);
@@ -39,6 +38,11 @@ final class SealsAndDeletionsAreFinal implements SegmentGuarantee {
             case Result.Data data -> data.endOfSegment();
             default -> call.wasRefusedWith(ErrorReason.SEGMENT_SEALED);
         };
+    }
+
+    static boolean observesDeletion(Call call) {
+        return call.wasRefusedWith(ErrorReason.SEGMENT_NOT_FOUND)
+                || (call.request() instanceof Request.Delete && call.hasSucceeded());
     }
 
     private static boolean isEmptyTail(Call call) {

@@ -15,9 +15,6 @@ import java.util.TreeMap;
 
 /** The calls on one segment id in start order, and the offsets at which they observed each payload. */
 final class SegmentHistory {
-    /** The store's clock has a resolution of one second, and a node only estimates it. */
-    static final long CLOCK_TOLERANCE_MICROS = 3_000_000;
-
     final long segmentId;
     final List<Call> calls;
     /** Sorted by offset. In a correct history they do not overlap, and no payload occurs twice. */

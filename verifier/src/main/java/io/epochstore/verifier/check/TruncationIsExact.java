@@ -4,22 +4,29 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.verifier.history.Call;
 import io.epochstore.verifier.history.Request;
 import io.epochstore.verifier.history.Result;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** The start offset is linearizable, and advances only as far as a truncation or a retention policy permits. */
+/**
+ * The start offset is linearizable, and advances only as far as a truncation or a retention policy permits. A policy splits no
+ * append, and has no effect once it is replaced.
+ */
 final class TruncationIsExact implements SegmentGuarantee {
+    /** A request that may have advanced the start offset, but not beyond {@code maxOffset}. */
+    private record Cause(Call call, long maxOffset) {}
+
     @Override
     public void checkSegment(SegmentHistory segment, Consumer<String> violations) {
-        List<Call> causes = segment.calls.stream()
-                .filter(Call::mayHaveEffect)
-                .filter(call ->
-                        call.request() instanceof Request.Truncate || call.request() instanceof Request.SetRetention)
-                .toList();
+        List<Cause> causes = findCauses(segment);
         var startOffset = new MonotonicValue("the start offset");
         for (Call call : segment.calls) {
             if (call.result() instanceof Result.Description description) {
                 startOffset.addUpperBound(call, description.startOffset());
+                checkAppendBoundary(segment, causes, description.startOffset(), violations);
             } else if (call.result() instanceof Result.Data data
                     && !data.fragments().isEmpty()) {
                 startOffset.addUpperBound(call, data.offset());
@@ -28,13 +35,40 @@ final class TruncationIsExact implements SegmentGuarantee {
             startOffset.addLowerBound(call, minimum);
             if (minimum > 0
                     && causes.stream()
-                            .takeWhile(cause -> cause.startMicros() <= call.endMicros())
-                            .noneMatch(
-                                    cause -> permitsTruncation(segment, cause.request(), minimum, call.endMicros()))) {
+                            .takeWhile(cause -> cause.call().startMicros() <= call.endMicros())
+                            .noneMatch(cause -> permitsTruncation(segment, cause, minimum, call.endMicros()))) {
                 violations.accept("no request or policy permits the truncation that %s observed".formatted(call));
             }
         }
         startOffset.checkBounds(violations);
+    }
+
+    private static List<Cause> findCauses(SegmentHistory segment) {
+        List<Cause> causes = new ArrayList<>();
+        NavigableMap<Long, Long> startOffsetByReplacementMicros = new TreeMap<>();
+        for (Call call : segment.calls.reversed()) {
+            if (call.request() instanceof Request.Truncate(long offset) && call.mayHaveEffect()) {
+                causes.add(new Cause(call, offset));
+            } else if (call.request() instanceof Request.SetRetention && call.mayHaveEffect()) {
+                Map.Entry<Long, Long> replacement = startOffsetByReplacementMicros.higherEntry(call.endMicros());
+                causes.add(new Cause(call, replacement == null ? Long.MAX_VALUE : replacement.getValue()));
+                if (call.result() instanceof Result.Description description) {
+                    startOffsetByReplacementMicros.put(call.startMicros(), description.startOffset());
+                }
+            }
+        }
+        return causes.reversed();
+    }
+
+    private static void checkAppendBoundary(
+            SegmentHistory segment, List<Cause> causes, long startOffset, Consumer<String> violations) {
+        var request = new Request.Truncate(startOffset);
+        segment.findAppendBelow(startOffset)
+                .filter(append -> append.getEndOffset() > startOffset
+                        && causes.stream()
+                                .noneMatch(cause -> cause.call().request().equals(request)))
+                .ifPresent(append ->
+                        violations.accept("unrequested start offset %s splits %s".formatted(startOffset, append)));
     }
 
     private static long getMinimumStartOffset(Call call) {
@@ -48,16 +82,15 @@ final class TruncationIsExact implements SegmentGuarantee {
         };
     }
 
-    private static boolean permitsTruncation(SegmentHistory segment, Request cause, long offset, long timeMicros) {
-        if (cause instanceof Request.SetRetention(long maxAgeMillis, long maxSizeBytes)) {
-            return (maxSizeBytes > 0 && mayHaveLength(segment, offset + maxSizeBytes, timeMicros))
-                    || (maxAgeMillis > 0
-                            && mayHaveLength(
-                                    segment,
-                                    offset,
-                                    timeMicros - maxAgeMillis * 1000 + SegmentHistory.CLOCK_TOLERANCE_MICROS));
+    private static boolean permitsTruncation(SegmentHistory segment, Cause cause, long offset, long timeMicros) {
+        if (offset > cause.maxOffset()) {
+            return false;
         }
-        return cause instanceof Request.Truncate truncate && truncate.offset() >= offset;
+        if (cause.call().request() instanceof Request.SetRetention(long maxAgeMillis, long maxSizeBytes)) {
+            return (maxSizeBytes > 0 && mayHaveLength(segment, offset + maxSizeBytes, timeMicros))
+                    || (maxAgeMillis > 0 && mayHaveLength(segment, offset, timeMicros - maxAgeMillis * 1000));
+        }
+        return true;
     }
 
     private static boolean mayHaveLength(SegmentHistory segment, long length, long timeMicros) {

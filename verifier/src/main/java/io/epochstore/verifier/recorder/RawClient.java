@@ -7,6 +7,7 @@ import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendReply;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.GetSegmentInfoRequest;
 import io.epochstore.protocol.v1.OpenWriterItem;
 import io.epochstore.protocol.v1.OpenWriterReply;
@@ -27,6 +28,9 @@ import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,7 +42,6 @@ import java.util.function.Supplier;
  */
 final class RawClient implements AutoCloseable {
     private static final Duration DEADLINE = Duration.ofMinutes(2);
-    private static final int RETAINED_SEQUENCE_COUNT = 1000;
 
     private final String name;
     private final HistoryFile history;
@@ -105,29 +108,26 @@ final class RawClient implements AutoCloseable {
         return result instanceof Result.Opened ? OptionalLong.of(generation.get()) : OptionalLong.empty();
     }
 
-    Result sendAppend(long segmentId, long generation, Request.Append append) {
-        ByteString bytes = append.payload().encodeBytes();
-        var header = AppendHeader.newBuilder()
-                .setSegmentId(segmentId)
-                .setWriterIdHigh(append.writerId().getMostSignificantBits())
-                .setWriterIdLow(append.writerId().getLeastSignificantBits())
-                .setGeneration(generation)
-                .setSequence(append.sequence())
-                .setAcknowledgedSequence(Math.max(0, append.sequence() - RETAINED_SEQUENCE_COUNT))
-                .setLength(bytes.size())
-                .setCrc32C(Hashing.crc32c().hashBytes(bytes.toByteArray()).asInt());
-        AppendRequest request =
-                AppendRequest.newBuilder().addAppends(header).setPayload(bytes).build();
-        return recordCall(segmentId, append, () -> {
-            // A stream with one request and one response is a unary call on the wire.
-            AppendReply reply = ClientCalls.blockingUnaryCall(
+    /** Sends consecutive appends of one writer in one request. It acknowledges no sequence, so no offset may expire. */
+    List<Result> sendAppends(long segmentId, long generation, List<Request.Append> appends) {
+        AppendRequest request = encodeAppends(segmentId, generation, appends);
+        List<Result> results = new ArrayList<>(Collections.nCopies(appends.size(), new Result.Unknown("no reply")));
+        long startMicros = history.getTimeMicros();
+        try {
+            ClientCalls.blockingServerStreamingCall(
                             channel,
                             SegmentServiceGrpc.getAppendMethod(),
                             createStub().getCallOptions(),
                             request)
-                    .getReplies(0);
-            return reply.hasError() ? classifyError(reply.getError()) : new Result.Offset(reply.getOffset());
-        });
+                    .forEachRemaining(response -> response.getRepliesList()
+                            .forEach(reply -> results.set((int) reply.getRequestId(), classifyReply(reply))));
+        } catch (StatusRuntimeException _) {
+            channel.resetConnectBackoff();
+        }
+        for (int index = 0; index < appends.size(); index++) {
+            history.addCall(name, startMicros, segmentId, appends.get(index), results.get(index));
+        }
+        return results;
     }
 
     @Override
@@ -150,6 +150,37 @@ final class RawClient implements AutoCloseable {
         }
         history.addCall(name, startMicros, segmentId, request, result);
         return result;
+    }
+
+    /** An append's request id is its index in {@code appends}. */
+    private static AppendRequest encodeAppends(long segmentId, long generation, List<Request.Append> appends) {
+        var request = AppendRequest.newBuilder();
+        for (Request.Append append : appends) {
+            ByteString bytes = append.payload().encodeBytes();
+            request.setPayload(request.getPayload().concat(bytes))
+                    .addAppends(AppendHeader.newBuilder()
+                            .setRequestId(request.getAppendsCount())
+                            .setSegmentId(segmentId)
+                            .setWriterIdHigh(append.writerId().getMostSignificantBits())
+                            .setWriterIdLow(append.writerId().getLeastSignificantBits())
+                            .setGeneration(generation)
+                            .setSequence(append.sequence())
+                            .setLength(bytes.size())
+                            .setCrc32C(Hashing.crc32c()
+                                    .hashBytes(bytes.toByteArray())
+                                    .asInt()));
+        }
+        return request.build();
+    }
+
+    private static Result classifyReply(AppendReply reply) {
+        if (!reply.hasError()) {
+            return new Result.Offset(reply.getOffset());
+        }
+        // A gap is a permanent error only for the first append. A later one may follow a refused predecessor.
+        return reply.getError().getReason() == ErrorReason.SEQUENCE_GAP && reply.getRequestId() > 0
+                ? new Result.NotApplied(reply.getError().getMessage())
+                : classifyError(reply.getError());
     }
 
     private static Result classifyError(ErrorDetail error) {

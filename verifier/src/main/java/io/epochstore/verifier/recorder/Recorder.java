@@ -24,6 +24,12 @@ import java.util.random.RandomGenerator;
  * prefix. The seed fixes each worker's choices, but not their interleaving.
  */
 public final class Recorder implements AutoCloseable {
+    /** The lowest segment count that exercises every kind of request. */
+    public static final int ROLE_COUNT = SegmentRole.values().length;
+
+    /** Longer than a restart and a checkpoint, so that a successor's early truncation is observed as early. */
+    public static final Duration LONG_MAX_AGE = Duration.ofSeconds(40);
+
     /** Shorter than a failover, so that one client reports unknown outcomes. */
     private static final Duration SHORT_TIMEOUT = Duration.ofMillis(1500);
 
@@ -38,6 +44,7 @@ public final class Recorder implements AutoCloseable {
     private final List<RecordingClient> clients;
     private final List<RawClient> nodes;
     private final Writers writers;
+    private final RawWriters rawWriters;
 
     private enum SegmentRole {
         KEEP_ALL,
@@ -45,7 +52,8 @@ public final class Recorder implements AutoCloseable {
         SIZE_RETENTION,
         AGE_RETENTION,
         RECREATED,
-        CONDITIONAL
+        CONDITIONAL,
+        LONG_AGE_RETENTION
     }
 
     /** One iteration of a worker, on a segment that it has just looked up. */
@@ -63,7 +71,9 @@ public final class Recorder implements AutoCloseable {
         this.nodes = addresses.stream()
                 .map(address -> new RawClient(address, history))
                 .toList();
-        this.writers = new Writers(history, tasks, running::get);
+        var payloads = new PayloadGenerator();
+        this.writers = new Writers(payloads, running::get);
+        this.rawWriters = new RawWriters(nodes, history, payloads, tasks, running::get);
     }
 
     /** Records a workload on {@code segmentCount} segments for as long as {@code foreground} runs. */
@@ -136,7 +146,14 @@ public final class Recorder implements AutoCloseable {
                     clients.getFirst(),
                     name,
                     100,
-                    (segment, random) -> writers.appendToAllNodes(nodes, segment.segmentId(), random));
+                    (segment, random) -> rawWriters.appendToAllNodes(segment.segmentId(), random));
+        }
+        if (role == SegmentRole.TRUNCATED) {
+            startWorker(
+                    clients.getFirst(),
+                    name,
+                    100,
+                    (segment, random) -> rawWriters.resendFullWindow(segment.segmentId(), random));
         }
         startWorker(clients.getFirst(), name, 400, (segment, _) -> queryAllNodes(segment));
     }
@@ -160,8 +177,12 @@ public final class Recorder implements AutoCloseable {
         switch (role) {
             case KEEP_ALL -> client.findOffset(segmentId, history.getTimeMicros() - random.nextLong(30_000_000));
             case TRUNCATED -> client.truncateSegment(segmentId, random.nextLong(segment.length() + 1));
-            case SIZE_RETENTION -> client.setRetention(segmentId, RetentionPolicy.ofMaxSize(1_000_000));
+            case SIZE_RETENTION ->
+                client.setRetention(
+                        segmentId,
+                        random.nextInt(3) == 0 ? RetentionPolicy.KEEP_ALL : RetentionPolicy.ofMaxSize(1_000_000));
             case AGE_RETENTION -> client.setRetention(segmentId, RetentionPolicy.ofMaxAge(Duration.ofSeconds(10)));
+            case LONG_AGE_RETENTION -> client.setRetention(segmentId, RetentionPolicy.ofMaxAge(LONG_MAX_AGE));
             case CONDITIONAL -> client.listSegments(prefix);
             case RECREATED -> {
                 int choice = random.nextInt(6);

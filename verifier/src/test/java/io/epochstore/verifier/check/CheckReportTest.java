@@ -224,11 +224,54 @@ class CheckReportTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0, true", "60000, 0, true", "1000, 0, false", "0, 15, true", "0, 14, false"})
+    @CsvSource({"0, 0, true", "5001, 0, true", "5000, 0, false", "0, 15, true", "0, 14, false"})
     void detectsEarlyRetention(long maxAgeMillis, long maxSizeBytes, boolean expectedViolation) {
         addCall(new Request.SetRetention(maxAgeMillis, maxSizeBytes), describeSegment(14, 28, false));
         assertThat(findViolations().containsKey(TruncationIsExact.class.getSimpleName()))
                 .isEqualTo(expectedViolation);
+    }
+
+    @Test
+    void detectsTruncationByReplacedPolicy() {
+        addCall(new Request.SetRetention(0, 14), UNKNOWN);
+        addCall(new Request.SetRetention(0, 0), describeSegment(0, 28, false));
+        addCall(new Request.GetInfo(), describeSegment(14, 28, false));
+        assertViolates(TruncationIsExact.class, "no request or policy permits");
+    }
+
+    @Test
+    void detectsRetentionThatSplitsAnAppend() {
+        addCall(new Request.SetRetention(0, 14), describeSegment(7, 28, false));
+        assertViolates(TruncationIsExact.class, "splits");
+    }
+
+    @Test
+    void detectsListingOfDeletedSegment() {
+        addCall(new Request.Delete(), DONE);
+        addCall("other", Call.NO_SEGMENT, new Request.ListSegments(), new Result.SegmentIds(List.of(SEGMENT_ID)));
+        assertViolates(NamesResolveToLiveSegments.class, "was deleted before");
+    }
+
+    @Test
+    void detectsReadAboveMaxLength() {
+        addCall(new Request.Read(0, 14), createData(0, 1, 2));
+        assertViolates(ReadsAreContiguous.class, "more than maxLength");
+    }
+
+    @Test
+    void detectsTimeLookupAboveLength() {
+        addCall(new Request.FindOffset(timeMicros), new Result.Offset(42));
+        addReadBack(0, 28, 1, 2);
+        assertViolates(LengthsAreLinearizable.class, "at least 42");
+    }
+
+    @Test
+    void detectsExpiredOffsetAndInternalErrorOfRawClient() {
+        var resend = new Request.Append(WRITER_ID, openedMicros, 1, new Payload(1, LENGTH), Request.Append.ANY_OFFSET);
+        addCall(Call.RAW_CLIENT_PREFIX + "node", SEGMENT_ID, resend, createRefusal(ErrorReason.SEQUENCE_EXPIRED));
+        addCall(Call.RAW_CLIENT_PREFIX + "node", SEGMENT_ID, resend, new Result.Unknown("INTERNAL: defect"));
+        assertViolates(ErrorsHaveCauses.class, "SEQUENCE_EXPIRED");
+        assertViolates(ErrorsHaveCauses.class, "INTERNAL");
     }
 
     @Test
