@@ -177,6 +177,7 @@ class CommandEndToEndTest {
         assertThat(runCommand("container", "collect", containerId).getText()).contains("Collected");
         assertThat(runCommand("cluster", "pause-retention").getText()).contains("Paused");
         assertThat(runCommand("cluster", "resume-retention").getText()).contains("Resumed");
+        assertThat(runOnStore("inspect", "retention-pause/V1").getText()).contains("paused: true");
 
         assertThat(runCommand("segment", "read", name).getText()).isEqualTo("0123456789");
         assertThat(runCommand("gc", "status", "--json")

@@ -2,6 +2,7 @@ package io.epochstore.server;
 
 import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.RetentionPause;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
@@ -14,6 +15,7 @@ import io.epochstore.server.assignment.ClusterOperations;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.CoordinationException;
 import io.epochstore.server.assignment.Coordinator;
+import io.epochstore.server.assignment.RetentionPauseReplicator;
 import io.epochstore.server.controller.ClusterAgent;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
@@ -52,6 +54,7 @@ public final class Node implements AutoCloseable {
     private final HostContext context;
     private final ContainerHost host;
     private final ClusterAgent agent;
+    private final RetentionPauseReplicator retentionPause;
     private final CompletableFuture<Void> warmUp;
     private final List<BindableService> services;
 
@@ -81,6 +84,8 @@ public final class Node implements AutoCloseable {
                 environment, storeMonitor.getStore(), allocator, cluster, config.nodeId(), config.containerConfig());
         var coordinator = new Coordinator(
                 config.zookeeper(), config.zookeeperSecurity(), clusterId, cluster.containerCount(), self);
+        this.retentionPause =
+                new RetentionPauseReplicator(coordinator, storeMonitor.getStore(), cluster.clusterId(), environment);
         var peerClient = new PeerClient(eventLoops, config.bindAddress().getAddress(), clusterId, config.security());
         var routingTable = new RoutingTable();
         this.context = new HostContext(
@@ -89,7 +94,13 @@ public final class Node implements AutoCloseable {
 
         var router = new RequestRouter(host, routingTable);
         var adminService = new AdminService(
-                clusterId, httpListener.getUrl(self.getClientAddress()), context, host, storeMonitor, router);
+                clusterId,
+                httpListener.getUrl(self.getClientAddress()),
+                context,
+                host,
+                storeMonitor,
+                router,
+                retentionPause);
         var peerService = new PeerService(host, adminService, coordinator, scheduler);
         var routingService = new RoutingService(clusterId, coordinator, routingTable);
         this.services = List.of(
@@ -142,9 +153,10 @@ public final class Node implements AutoCloseable {
             node.server.startServices(node.services);
             node.monitoring.startServing(node.httpListener);
             LOG.info("The status page is at {}", node.getStatusUrl());
+            RetentionPause storedPause = node.retentionPause.readStoredSetting();
             node.context.scheduler().await(node.warmUp);
             node.agent.start();
-            node.context.coordinator().start();
+            node.context.coordinator().start(storedPause);
             return node;
         } catch (RuntimeException failure) {
             node.close();
@@ -190,6 +202,7 @@ public final class Node implements AutoCloseable {
         }
         closed = true;
         agent.close();
+        retentionPause.close();
         host.close();
         server.close();
         httpListener.close();

@@ -104,6 +104,10 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    InMemoryObjectStore getStore() {
+        return store;
+    }
+
     EpochstoreClient getClient() {
         return client;
     }

@@ -8,6 +8,7 @@ import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.core.fsck.ObjectDecoder;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.RetentionPauseRecords;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -41,6 +42,12 @@ public final class InspectCommand implements Runnable {
                 case ClusterRecord.KEY -> printContent(source.cluster());
                 case ClusterRecord.INTENT_KEY ->
                     printContent(source.readIntent().orElseThrow(this::createNotFoundError));
+                case String key
+                when key.startsWith(RetentionPauseRecords.KEY_PREFIX) ->
+                    printContent(new RetentionPauseRecords(
+                                    source.objects(), source.cluster().clusterId())
+                            .readRecord(key)
+                            .orElseThrow(this::createNotFoundError));
                 default ->
                     inspectChunk(new ObjectDecoder(
                             source.objects(),

@@ -75,13 +75,17 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
      * @throws IncompatibleStoreException if its format version is unsupported
      */
     public static BinaryReader decode(UUID clusterId, ChunkKey key, byte[] bytes) {
-        return parse(clusterId, key, bytes).requireKind(key.kind());
+        return decode(key.kind(), clusterId, key.format(), bytes);
+    }
+
+    static BinaryReader decode(ObjectKind kind, UUID clusterId, String key, byte[] bytes) {
+        return parse(clusterId, key, bytes).requireKind(kind);
     }
 
     /** Like {@link #decode}, for a slot that may hold a seal. {@code readContent} must consume the whole body. */
     public static <T> Slot<T> decodeSlot(
             UUID clusterId, SystemChunkKey key, byte[] bytes, Function<BinaryReader, Slot.Written<T>> readContent) {
-        Envelope envelope = parse(clusterId, key, bytes);
+        Envelope envelope = parse(clusterId, key.format(), bytes);
         Slot<T> slot = envelope.kind == ObjectKind.SEAL
                 ? new Slot.Sealed<>(envelope.body.readBoolean() ? key.offset() : 0)
                 : readContent.apply(envelope.requireKind(key.kind()));
@@ -91,7 +95,7 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
 
     /** Verifies the envelope at the start of {@code bytes}, and returns whether it is a seal. */
     public static boolean isSeal(UUID clusterId, SystemChunkKey key, byte[] bytes) {
-        return parse(clusterId, key, bytes).kind == ObjectKind.SEAL;
+        return parse(clusterId, key.format(), bytes).kind == ObjectKind.SEAL;
     }
 
     private BinaryReader requireKind(ObjectKind expectedKind) {
@@ -99,8 +103,8 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
         return body;
     }
 
-    private static Envelope parse(UUID clusterId, ChunkKey key, byte[] bytes) {
-        Envelope envelope = parse(key.format(), bytes);
+    private static Envelope parse(UUID clusterId, String key, byte[] bytes) {
+        Envelope envelope = parse(key, bytes);
         envelope.body.check(
                 envelope.clusterId.equals(clusterId),
                 "expected cluster id %s, found %s",

@@ -10,7 +10,8 @@ public enum ObjectKind {
     TABLE(6),
     SEGMENT(7),
     /** Occupies a log or journal slot, so that the epoch's owner cannot write it. */
-    SEAL(8);
+    SEAL(8),
+    RETENTION_PAUSE(9);
 
     private final int code;
 

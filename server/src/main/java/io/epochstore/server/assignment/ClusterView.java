@@ -1,5 +1,6 @@
 package io.epochstore.server.assignment;
 
+import io.epochstore.core.layout.RetentionPause;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Member;
@@ -36,6 +37,22 @@ public record ClusterView(Assignment assignment, int version, Map<Long, Member> 
         return !registrations.isEmpty();
     }
 
+    RetentionPause getRetentionPause() {
+        return new RetentionPause(assignment.getRetentionPaused(), assignment.getRetentionPausedUpdateCount());
+    }
+
+    /** Returns this view with {@code setting}, if that supersedes its own. */
+    ClusterView mergeRetentionPause(RetentionPause setting) {
+        if (!setting.supersedes(getRetentionPause())) {
+            return this;
+        }
+        Assignment merged = assignment.toBuilder()
+                .setRetentionPaused(setting.paused())
+                .setRetentionPausedUpdateCount(setting.updateCount())
+                .build();
+        return new ClusterView(merged, version, registrations);
+    }
+
     public ContainerEntry getContainer(int containerId) {
         return assignment.getContainers(containerId);
     }
@@ -54,7 +71,7 @@ public record ClusterView(Assignment assignment, int version, Map<Long, Member> 
     }
 
     /** Returns whether {@code incarnation} is the owner or the handoff target of any container. */
-    public boolean hasContainers(long incarnation) {
+    boolean hasContainers(long incarnation) {
         return assignment.getContainersList().stream()
                 .anyMatch(entry -> entry.getOwner() == incarnation || entry.getTarget() == incarnation);
     }

@@ -1,6 +1,6 @@
 package io.epochstore.server.assignment;
 
-/** ZooKeeper is unreachable, or a change of the assignment did not complete. The operation may be retried. */
+/** ZooKeeper or the store is unreachable, or a change did not complete. The operation may be retried. */
 public final class CoordinationException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

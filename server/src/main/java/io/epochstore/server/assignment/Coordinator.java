@@ -1,5 +1,9 @@
 package io.epochstore.server.assignment;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstore.core.layout.RetentionPause;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.CoalescingTask;
@@ -10,14 +14,17 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.retry.RetryNTimes;
 import org.slf4j.Logger;
@@ -36,6 +43,8 @@ public final class Coordinator implements AutoCloseable {
     private static final int CONNECTION_TIMEOUT_MILLIS = 1_000;
     private static final int PING_INTERVAL_TICKS = 4;
     private static final int STALE_TICKS = 9;
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
+    private static final int MAX_WRITE_ATTEMPTS = 100;
 
     private final CuratorFramework curator;
     private final ClusterZnodes znodes;
@@ -63,8 +72,9 @@ public final class Coordinator implements AutoCloseable {
         this.znodes = new ClusterZnodes(curator, clusterId, self, this::invalidateView);
     }
 
-    /** Connects and registers in the background. */
-    public void start() {
+    /** Connects and registers in the background. No view has a retention pause older than {@code storedPause}. */
+    public void start(RetentionPause storedPause) {
+        view = view.mergeRetentionPause(storedPause);
         curator.getConnectionStateListenable().addListener((_, state) -> {
             LOG.info("ZooKeeper connection is {}", state);
             znodes.invalidateWatches();
@@ -85,6 +95,15 @@ public final class Coordinator implements AutoCloseable {
     /** Calls {@code listener}, which must not block, with each later view in order. */
     public void addListener(Consumer<ClusterView> listener) {
         listeners.add(listener);
+    }
+
+    /** Runs {@code listener}, which must not block, each time that a connection is established. */
+    void addConnectionListener(Runnable listener) {
+        curator.getConnectionStateListenable().addListener((_, state) -> {
+            if (state.isConnected()) {
+                listener.run();
+            }
+        });
     }
 
     /** Blocks until a view satisfies {@code condition}, and returns it, or empty after {@code timeout}. */
@@ -120,6 +139,25 @@ public final class Coordinator implements AutoCloseable {
             reloadView();
             return written;
         });
+    }
+
+    /** Applies {@code change} to successive {@code views} until a compare-and-set succeeds. Blocks. */
+    void updateAssignment(Supplier<ClusterView> views, Consumer<Assignment.Builder> change) {
+        for (int attempt = 0; attempt < MAX_WRITE_ATTEMPTS; attempt++) {
+            ClusterView view = views.get();
+            Assignment.Builder next = view.assignment().toBuilder();
+            change.accept(next);
+            try {
+                CompletableFuture<Boolean> written = compareAndSetAssignment(view, next.build());
+                if (requireNonNull(Uninterruptibles.getUninterruptibly(written, WRITE_TIMEOUT))) {
+                    return;
+                }
+            } catch (ExecutionException | TimeoutException failure) {
+                throw new CoordinationException("ZooKeeper is unreachable", failure);
+            }
+        }
+        throw new CoordinationException(
+                "the assignment changed during each of " + MAX_WRITE_ATTEMPTS + " write attempts");
     }
 
     /** Sets whether later views contain the registrations. If all members watched them, each join would notify all. */
@@ -164,7 +202,8 @@ public final class Coordinator implements AutoCloseable {
 
     private ClusterView reloadView() throws Exception {
         viewOutdated.set(false);
-        ClusterView latest = znodes.readView(view, registrationsWatched);
+        // An assignment that was restored from an outdated copy must not resume retention.
+        ClusterView latest = znodes.readView(view, registrationsWatched).mergeRetentionPause(view.getRetentionPause());
         ticksSinceResponse.set(0);
         if (!latest.equals(view)) {
             view = latest;

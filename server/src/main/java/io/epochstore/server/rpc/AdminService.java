@@ -26,6 +26,7 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.server.assignment.ClusterOperations;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.CoordinationException;
+import io.epochstore.server.assignment.RetentionPauseReplicator;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RequestException;
@@ -48,6 +49,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     private final StoreMonitor store;
     private final RequestRouter router;
     private final ClusterOperations operations;
+    private final RetentionPauseReplicator retentionPause;
 
     public AdminService(
             String clusterId,
@@ -55,13 +57,15 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
             HostContext context,
             ContainerHost host,
             StoreMonitor store,
-            RequestRouter router) {
+            RequestRouter router,
+            RetentionPauseReplicator retentionPause) {
         this.clusterId = clusterId;
         this.statusUrl = statusUrl;
         this.context = context;
         this.host = host;
         this.store = store;
         this.router = router;
+        this.retentionPause = retentionPause;
         this.operations = new ClusterOperations(context.coordinator());
     }
 
@@ -135,7 +139,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
     @Override
     public void setRetentionPaused(SetRetentionPausedRequest request, StreamObserver<AdminResponse> responses) {
-        forkAction(() -> operations.setRetentionPaused(request.getPaused(), request.getExpectedVersion()), responses);
+        forkAction(() -> retentionPause.setPaused(request.getPaused(), request.getExpectedVersion()), responses);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.epochstore.server.assignment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import io.epochstore.core.layout.RetentionPause;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.EpochPosition;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,31 +26,53 @@ class CoordinatorTest {
 
     private final Random random = new Random(1);
 
-    @Test
-    void assignmentOfTheLargestClusterFitsInOneRequest(@TempDir Path directory) throws IOException {
-        int containerCount = Coordinator.MAX_CONTAINERS;
-        try (var zooKeeper = EmbeddedZooKeeper.start(
-                        HostAndPort.fromParts("127.0.0.1", 0),
-                        directory,
-                        EmbeddedZooKeeper.Ensemble.STANDALONE,
-                        Optional.empty());
-                var coordinator = new Coordinator(
-                        zooKeeper.getAddress().toString(),
-                        ZooKeeperSecurity.NONE,
-                        "cluster",
-                        containerCount,
-                        createMember(0))) {
-            coordinator.start();
-            coordinator.setRegistrationsWatched(true);
-            ClusterView view = coordinator
-                    .awaitView(ClusterView::hasRegistrations, Duration.ofMinutes(1))
-                    .orElseThrow();
+    private EmbeddedZooKeeper zooKeeper;
 
+    @BeforeEach
+    void startZooKeeper(@TempDir Path directory) throws IOException {
+        zooKeeper = EmbeddedZooKeeper.start(
+                HostAndPort.fromParts("127.0.0.1", 0),
+                directory,
+                EmbeddedZooKeeper.Ensemble.STANDALONE,
+                Optional.empty());
+    }
+
+    @AfterEach
+    void stopZooKeeper() {
+        zooKeeper.close();
+    }
+
+    @Test
+    void assignmentOfTheLargestClusterFitsInOneRequest() {
+        try (Coordinator coordinator = startCoordinator(Coordinator.MAX_CONTAINERS, RetentionPause.INITIAL)) {
             assertThat(coordinator
-                            .compareAndSetAssignment(view, createAssignment(containerCount))
+                            .compareAndSetAssignment(
+                                    coordinator.getView(), createAssignment(Coordinator.MAX_CONTAINERS))
                             .join())
                     .isTrue();
         }
+    }
+
+    @Test
+    void assignmentFromOutdatedCopyDoesNotResumeRetention() {
+        try (Coordinator outdated = startCoordinator(1, new RetentionPause(false, 2));
+                Coordinator current = startCoordinator(1, new RetentionPause(true, 3))) {
+            outdated.updateAssignment(outdated::getView, assignment -> assignment.setController(1));
+
+            Assignment assignment = current.readFreshView().join().assignment();
+            assertThat(assignment.getController()).isOne();
+            assertThat(assignment.getRetentionPaused()).isTrue();
+        }
+    }
+
+    private Coordinator startCoordinator(int containerCount, RetentionPause storedPause) {
+        var coordinator = new Coordinator(
+                zooKeeper.getAddress().toString(), ZooKeeperSecurity.NONE, "cluster", containerCount, createMember(0));
+        coordinator.start(storedPause);
+        coordinator.setRegistrationsWatched(true);
+        assertThat(coordinator.awaitView(ClusterView::hasRegistrations, Duration.ofMinutes(1)))
+                .isPresent();
+        return coordinator;
     }
 
     /** Returns the assignment of a cluster that has run for years, whose counters therefore compress badly. */
