@@ -1,6 +1,7 @@
 package io.epochstore.objectstore.s3;
 
 import io.epochstore.objectstore.ObjectStoreException;
+import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,10 +16,10 @@ final class BucketInspector {
     /** Amazon S3 reserves this suffix for directory buckets, which have neither versions nor replicas. */
     private static final String DIRECTORY_BUCKET_SUFFIX = "--x-s3";
 
-    private final S3ObjectStore bucket;
+    private final BucketClient bucket;
     private final List<BucketFinding> findings = new ArrayList<>();
 
-    BucketInspector(S3ObjectStore bucket) {
+    BucketInspector(BucketClient bucket) {
         this.bucket = bucket;
     }
 
@@ -31,8 +32,7 @@ final class BucketInspector {
         }
         String prefix = bucket.getUri().prefix();
         List<S3Xml> rules =
-                readSetting("lifecycle rules", () -> bucket.readConfiguration("lifecycle", "LifecycleConfiguration"))
-                        .stream()
+                readSetting("lifecycle rules", () -> readConfiguration("lifecycle", "LifecycleConfiguration")).stream()
                         .flatMap(lifecycle -> lifecycle.getChildren("Rule").stream())
                         .filter(BucketInspector::isActive)
                         .toList();
@@ -42,8 +42,7 @@ final class BucketInspector {
                 addFinding(true, "lifecycle rule '" + rule.getText("ID") + "' expires or archives live objects");
             }
         }
-        boolean versioned = readSetting(
-                        "versioning", () -> bucket.readConfiguration("versioning", "VersioningConfiguration"))
+        boolean versioned = readSetting("versioning", () -> readConfiguration("versioning", "VersioningConfiguration"))
                 .filter(versioning -> versioning.getText("Status").equals("Enabled"))
                 .isPresent();
         if (versioned
@@ -55,7 +54,7 @@ final class BucketInspector {
                     false,
                     "versioning is enabled and no lifecycle rule expires noncurrent versions, so deletes free no space");
         }
-        if (readSetting("replication status", () -> bucket.readReplicationStatus(existingKey))
+        if (readSetting("replication status", () -> readReplicationStatus(existingKey))
                 .equals(Optional.of("REPLICA"))) {
             addFinding(
                     true, "it is an asynchronous replica, which can lack objects and cannot fence the source's nodes");
@@ -85,6 +84,18 @@ final class BucketInspector {
     private static S3Xml getFilter(S3Xml rule) {
         S3Xml filter = rule.getChildren("Filter").stream().findFirst().orElse(rule);
         return filter.getChildren("And").stream().findFirst().orElse(filter);
+    }
+
+    /** Returns a configuration document of the bucket, or empty if it has none or the store lacks the feature. */
+    private Optional<S3Xml> readConfiguration(String subresource, String rootName) {
+        S3Request request = bucket.newBucketRequest(HttpMethod.GET).putParameter(subresource, "");
+        return bucket.executeCall(new S3Call<>(
+                "GET", "?" + subresource, request, response -> S3Responses.decodeConfiguration(response, rootName)));
+    }
+
+    private Optional<String> readReplicationStatus(String key) {
+        return bucket.executeCall(new S3Call<>(
+                "GET", key, bucket.newObjectRequest(HttpMethod.GET, key), S3Responses::decodeReplicationStatus));
     }
 
     private <T> Optional<T> readSetting(String description, Supplier<Optional<T>> request) {

@@ -89,13 +89,22 @@ final class S3Responses {
         return new ListPage(entries, cursor);
     }
 
+    /** Returns a configuration document of a bucket, or empty if it has none or the store lacks the feature. */
+    static Optional<S3Xml> decodeConfiguration(FullHttpResponse response, String rootName) throws IOException {
+        return switch (response.status().code()) {
+            case 404, 405, 501 -> Optional.empty();
+            default -> Optional.of(decodeDocument(response, rootName));
+        };
+    }
+
+    /** Returns the role of an object in replication, or empty if it has none. */
     static Optional<String> decodeReplicationStatus(FullHttpResponse response) throws IOException {
         requireSuccessStatus(response);
         return Optional.ofNullable(response.headers().get("x-amz-replication-status"));
     }
 
     /** Returns the root element {@code rootName}. S3 may send status 200 before it knows that the request fails. */
-    static S3Xml decodeDocument(FullHttpResponse response, String rootName) throws IOException {
+    private static S3Xml decodeDocument(FullHttpResponse response, String rootName) throws IOException {
         requireSuccessStatus(response);
         S3Xml root = S3Xml.parse(response.content());
         if (root.name().equals(ErrorResponseException.ROOT_NAME)) {

@@ -26,7 +26,8 @@ public final class S3Stores implements AutoCloseable {
             .asyncCredentialUpdateEnabled(true)
             .build();
     private final Runnable closeAction;
-    private final List<S3ObjectStore> buckets;
+    private final List<BucketClient> clients;
+    private final List<ObjectStore> buckets;
     private final ObjectStore store;
     private final Scheduler scheduler;
 
@@ -38,17 +39,19 @@ public final class S3Stores implements AutoCloseable {
             String clientName,
             Runnable closeAction) {
         this.closeAction = closeAction;
-        buckets = uris.stream()
+        clients = uris.stream()
                 .map(uri -> {
                     BucketEndpoint endpoint = BucketEndpoint.resolve(uri);
-                    var transport =
-                            new HttpTransport(endpoint.url(), STALL_TIMEOUT, environment, eventLoops, allocator);
-                    var signer = new RequestSigner(
+                    return new BucketClient(
+                            uri,
                             endpoint,
-                            LoopbackCredentials.isLoopback(endpoint.url()) ? new LoopbackCredentials() : credentials);
-                    return new S3ObjectStore(uri, endpoint.url(), signer, transport, environment.clock(), clientName);
+                            LoopbackCredentials.isLoopback(endpoint.url()) ? new LoopbackCredentials() : credentials,
+                            new HttpTransport(endpoint.url(), STALL_TIMEOUT, environment, eventLoops, allocator),
+                            environment.clock(),
+                            clientName);
                 })
                 .toList();
+        buckets = clients.stream().<ObjectStore>map(S3ObjectStore::new).toList();
         scheduler = environment.scheduler();
         store = buckets.size() == 1 ? buckets.getFirst() : new StripedObjectStore(buckets, environment.scheduler());
     }
@@ -83,7 +86,7 @@ public final class S3Stores implements AutoCloseable {
 
     /** Returns each bucket by itself, in the order of the URIs. */
     public List<ObjectStore> getBuckets() {
-        return List.copyOf(buckets);
+        return buckets;
     }
 
     /** Returns the settings that lose data or leak space. Every bucket must have the small object {@code existingKey}. */
@@ -91,9 +94,9 @@ public final class S3Stores implements AutoCloseable {
         return Parallel.map(
                         scheduler,
                         "inspect-bucket",
-                        buckets.size(),
-                        buckets,
-                        bucket -> new BucketInspector(bucket).inspectSettings(existingKey))
+                        clients.size(),
+                        clients,
+                        client -> new BucketInspector(client).inspectSettings(existingKey))
                 .stream()
                 .flatMap(List::stream)
                 .toList();
@@ -101,7 +104,7 @@ public final class S3Stores implements AutoCloseable {
 
     @Override
     public void close() {
-        buckets.forEach(S3ObjectStore::close);
+        clients.forEach(BucketClient::close);
         closeAction.run();
         credentials.close();
     }

@@ -1,0 +1,128 @@
+package io.epochstore.objectstore.s3;
+
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.ObjectStoreException.Kind;
+import io.epochstore.objectstore.http.HttpTransport;
+import io.epochstore.objectstore.http.RequestHead;
+import io.epochstore.runtime.Clock;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
+
+/**
+ * Signs and sends the calls to one bucket, with a single attempt each. Every failure becomes an {@link
+ * ObjectStoreException}. Thread-safe.
+ */
+final class BucketClient implements AutoCloseable {
+    private final StoreUri uri;
+    private final String bucketPath;
+    private final RequestSigner signer;
+    private final HttpTransport transport;
+    private final Clock clock;
+    private final StoreClock storeClock;
+    private final DateHeaderParser dateParser = new DateHeaderParser();
+    private final String userAgent;
+
+    /** Takes ownership of {@code transport}. */
+    BucketClient(
+            StoreUri uri,
+            BucketEndpoint endpoint,
+            AwsCredentialsProvider credentials,
+            HttpTransport transport,
+            Clock clock,
+            String clientName) {
+        this.uri = uri;
+        this.bucketPath = endpoint.url().getRawPath();
+        this.signer = new RequestSigner(endpoint, credentials);
+        this.transport = transport;
+        this.clock = clock;
+        this.storeClock = new StoreClock(clock);
+        this.userAgent = "epochstore app/" + SdkHttpUtils.urlEncode(clientName);
+    }
+
+    StoreUri getUri() {
+        return uri;
+    }
+
+    S3Request newBucketRequest(HttpMethod method) {
+        return new S3Request(method, bucketPath);
+    }
+
+    /** Returns a request for {@code key}, which is relative to the URI's prefix. */
+    S3Request newObjectRequest(HttpMethod method, String key) {
+        return new S3Request(method, bucketPath + "/" + S3Protocol.encodeKey(uri.prefix() + key));
+    }
+
+    /** Blocks until {@code call} has a result. */
+    <T> T executeCall(S3Call<T> call) {
+        RequestHead head;
+        try {
+            head = signer.sign(call.request(), getSigningTimeMillis());
+        } catch (SdkException failure) {
+            throw translateFailure(call, failure);
+        }
+        return awaitResult(call, sendRequest(head, call.body()));
+    }
+
+    /** Does not block. Starts a task of {@code scheduler} only if the credentials must be resolved first. */
+    <T> CompletableFuture<T> startCall(S3Call<T> call, Scheduler scheduler) {
+        RequestHead head = signer.trySign(call.request(), getSigningTimeMillis());
+        if (head == null) {
+            return scheduler.fork("store-request", () -> executeCall(call));
+        }
+        CompletableFuture<FullHttpResponse> response = sendRequest(head, call.body());
+        return response.handle((_, _) -> awaitResult(call, response));
+    }
+
+    OptionalLong estimateTimeMillis() {
+        return storeClock.estimateTimeMillis();
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+
+    /** Signing by the store's clock lets a node with a wrong clock work from its second request on. */
+    private long getSigningTimeMillis() {
+        return storeClock.estimateTimeMillis().orElseGet(clock::currentTimeMillis);
+    }
+
+    private CompletableFuture<FullHttpResponse> sendRequest(RequestHead head, ByteBuf body) {
+        long startNanos = clock.nanoTime();
+        return transport.send(head.addHeader("user-agent", userAgent), body).thenApply(response -> {
+            Long dateMillis = dateParser.parseMillis(response.headers().get(HttpHeaderNames.DATE));
+            if (dateMillis != null) {
+                storeClock.recordResponse(startNanos, dateMillis);
+            }
+            return response;
+        });
+    }
+
+    private <T> T awaitResult(S3Call<T> call, CompletableFuture<FullHttpResponse> pendingResponse) {
+        try {
+            FullHttpResponse response = HttpTransport.awaitResponse(pendingResponse);
+            try {
+                return call.decoder().decode(response);
+            } finally {
+                response.release();
+            }
+        } catch (IOException failure) {
+            throw translateFailure(call, failure);
+        }
+    }
+
+    private ObjectStoreException translateFailure(S3Call<?> call, Exception failure) {
+        Kind kind = failure instanceof ErrorResponseException error ? error.getKind() : Kind.TRANSIENT;
+        return new ObjectStoreException(
+                kind, call.operation() + " " + call.key() + " in " + uri + " failed: " + failure.getMessage(), failure);
+    }
+}
