@@ -15,7 +15,6 @@ import io.epochstore.objectstore.HedgingObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.RetryingObjectStore;
-import io.epochstore.objectstore.s3.BucketFinding;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
@@ -131,7 +130,7 @@ final class NodeCommand implements Callable<Integer> {
 
     @Option(
             names = "--accept-unsafe-bucket",
-            description = "Start although a lifecycle rule or replication can lose data.")
+            description = "Start although a bucket setting loses data, leaks space or cannot be read.")
     private boolean unsafeBucketAccepted;
 
     // A short fixed delay lowers the 99th percentile of small reads, and of appends to a fast store, by about 6%. It is
@@ -213,13 +212,12 @@ final class NodeCommand implements Callable<Integer> {
                 .map(bucket -> new RetryingObjectStore(bucket, environment, RetryPolicy.BOUNDED))
                 .toList();
         ClusterRecord cluster = ClusterRecord.loadAndVerify(buckets, environment.scheduler());
-        for (BucketFinding finding : stores.inspectBuckets(ClusterRecord.KEY)) {
-            checkArgument(
-                    !finding.unsafe() || unsafeBucketAccepted,
-                    "%s; change the bucket, or pass --accept-unsafe-bucket",
-                    finding.message());
-            LoggerFactory.getLogger(NodeCommand.class).warn("{}", finding.message());
-        }
+        List<String> findings = stores.findUnsafeSettings(ClusterRecord.KEY);
+        checkArgument(
+                findings.isEmpty() || unsafeBucketAccepted,
+                "%s; correct the bucket's settings or permissions, or pass --accept-unsafe-bucket",
+                String.join("; ", findings));
+        findings.forEach(finding -> LoggerFactory.getLogger(NodeCommand.class).warn("{}", finding));
         return cluster;
     }
 

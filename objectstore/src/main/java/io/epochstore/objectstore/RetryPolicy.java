@@ -2,9 +2,14 @@ package io.epochstore.objectstore;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.runtime.Backoff;
+import io.epochstore.runtime.Environment;
 import java.time.Duration;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** How often and how fast {@link RetryingObjectStore} repeats a request. */
+/** How often and how fast a failed request is repeated. */
 public record RetryPolicy(long maxAttempts, Duration initialDelay, Duration maxDelay) {
     /** For containers, which must learn the outcome of every create. Only cancellation ends the retries. */
     public static final RetryPolicy UNLIMITED =
@@ -13,7 +18,28 @@ public record RetryPolicy(long maxAttempts, Duration initialDelay, Duration maxD
     /** For commands, which should report an unreachable store after a few seconds. */
     public static final RetryPolicy BOUNDED = new RetryPolicy(8, Duration.ofMillis(25), Duration.ofSeconds(2));
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(RetryPolicy.class);
+    private static final int ATTEMPTS_BEFORE_WARNING = 10;
+
     public RetryPolicy {
         checkArgument(maxAttempts >= 1, "maxAttempts must be positive: %s", maxAttempts);
+    }
+
+    /** Calls {@code request} with attempt numbers from 1, until it succeeds or may not be retried. Blocks. */
+    public <T> T callWithRetries(Environment environment, LongFunction<T> request) {
+        var backoff = new Backoff(initialDelay, maxDelay, environment.random());
+        for (long attempt = 1; ; attempt++) {
+            try {
+                return request.apply(attempt);
+            } catch (ObjectStoreException failure) {
+                if (!failure.isRetryable() || attempt == maxAttempts) {
+                    throw failure;
+                }
+                if (attempt == ATTEMPTS_BEFORE_WARNING) {
+                    LOGGER.warn("Still retrying after {} attempts: {}", attempt, failure.getMessage());
+                }
+                environment.scheduler().sleep(backoff.nextDelay());
+            }
+        }
     }
 }

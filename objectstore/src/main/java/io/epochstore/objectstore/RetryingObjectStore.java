@@ -1,6 +1,5 @@
 package io.epochstore.objectstore;
 
-import io.epochstore.runtime.Backoff;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
@@ -9,10 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Repeats creates, reads and listings until their outcome is definite.
@@ -22,9 +18,7 @@ import org.slf4j.LoggerFactory;
  * environment's task scope ends the retries.
  */
 public final class RetryingObjectStore implements ObjectStore {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RetryingObjectStore.class);
     private static final int ATTEMPTS_BEFORE_PROBING = 2;
-    private static final int ATTEMPTS_BEFORE_WARNING = 10;
 
     private final ObjectStore delegate;
     private final Environment environment;
@@ -38,7 +32,7 @@ public final class RetryingObjectStore implements ObjectStore {
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        return callWithRetries(attempt -> attemptCreate(key, content, attempt));
+        return policy.callWithRetries(environment, attempt -> attemptCreate(key, content, attempt));
     }
 
     @Override
@@ -46,13 +40,16 @@ public final class RetryingObjectStore implements ObjectStore {
         CompletableFuture<CreateResult> firstAttempt = delegate.createAsync(key, content, scheduler);
         return firstAttempt.exceptionallyCompose(_ -> scheduler.fork(
                 "retry-create",
-                () -> callWithRetries(attempt ->
-                        attempt == 1 ? Futures.getCompleted(firstAttempt) : attemptCreate(key, content, attempt))));
+                () -> policy.callWithRetries(
+                        environment,
+                        attempt -> attempt == 1
+                                ? Futures.getCompleted(firstAttempt)
+                                : attemptCreate(key, content, attempt))));
     }
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        return callWithRetries(_ -> delegate.read(key, range));
+        return policy.callWithRetries(environment, _ -> delegate.read(key, range));
     }
 
     @Override
@@ -62,7 +59,7 @@ public final class RetryingObjectStore implements ObjectStore {
 
     @Override
     public ListPage list(String prefix, @Nullable String cursor) {
-        return callWithRetries(_ -> delegate.list(prefix, cursor));
+        return policy.callWithRetries(environment, _ -> delegate.list(prefix, cursor));
     }
 
     @Override
@@ -75,22 +72,5 @@ public final class RetryingObjectStore implements ObjectStore {
         return attempt > ATTEMPTS_BEFORE_PROBING && delegate.exists(key)
                 ? CreateResult.ALREADY_EXISTS
                 : delegate.create(key, content);
-    }
-
-    private <T> T callWithRetries(LongFunction<T> request) {
-        var backoff = new Backoff(policy.initialDelay(), policy.maxDelay(), environment.random());
-        for (long attempt = 1; ; attempt++) {
-            try {
-                return request.apply(attempt);
-            } catch (ObjectStoreException failure) {
-                if (!failure.isRetryable() || attempt == policy.maxAttempts()) {
-                    throw failure;
-                }
-                if (attempt == ATTEMPTS_BEFORE_WARNING) {
-                    LOGGER.warn("Still retrying after {} attempts: {}", attempt, failure.getMessage());
-                }
-                environment.scheduler().sleep(backoff.nextDelay());
-            }
-        }
     }
 }

@@ -1,113 +1,116 @@
 package io.epochstore.objectstore.s3;
 
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.runtime.Environment;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
 
-/** Looks for settings of one bucket that lose data or leak space. Blocks; not thread-safe. */
+/**
+ * Looks for settings of one bucket that lose data or leak space. A setting that cannot be read counts as one of them,
+ * unless the store does not implement it. Blocks; for one use.
+ */
 final class BucketInspector {
-    /** A GET fails in these storage classes until the object is restored. */
-    private static final Set<String> ARCHIVE_CLASSES = Set.of("GLACIER", "DEEP_ARCHIVE");
-
     /** Amazon S3 reserves this suffix for directory buckets, which have neither versions nor replicas. */
     private static final String DIRECTORY_BUCKET_SUFFIX = "--x-s3";
 
-    private final BucketClient bucket;
-    private final List<BucketFinding> findings = new ArrayList<>();
+    private final BucketClient client;
+    private final Environment environment;
+    private final String keyPrefix;
+    private final List<String> findings = new ArrayList<>();
 
-    BucketInspector(BucketClient bucket) {
-        this.bucket = bucket;
+    BucketInspector(BucketClient client, Environment environment) {
+        this.client = client;
+        this.environment = environment;
+        this.keyPrefix = client.getUri().prefix();
     }
 
-    List<BucketFinding> inspectSettings(String existingKey) {
-        if (bucket.getUri().bucket().endsWith(DIRECTORY_BUCKET_SUFFIX)) {
-            addFinding(
-                    false,
-                    "cannot check lifecycle rules: the zonal endpoint of a directory bucket does not serve them");
-            return List.copyOf(findings);
+    /** Returns a message for each unsafe setting. The bucket must have the small object {@code existingKey}. */
+    List<String> findUnsafeSettings(String existingKey) {
+        if (client.getUri().bucket().endsWith(DIRECTORY_BUCKET_SUFFIX)) {
+            addFinding("cannot check lifecycle rules: the zonal endpoint of a directory bucket does not serve them");
+            return findings;
         }
-        String prefix = bucket.getUri().prefix();
-        List<S3Xml> rules =
-                readSetting("lifecycle rules", () -> readConfiguration("lifecycle", "LifecycleConfiguration")).stream()
-                        .flatMap(lifecycle -> lifecycle.getChildren("Rule").stream())
-                        .filter(BucketInspector::isActive)
-                        .toList();
-        for (S3Xml rule : rules) {
-            if (removesObjects(rule)
-                    && (prefix.startsWith(getPrefix(rule)) || getPrefix(rule).startsWith(prefix))) {
-                addFinding(true, "lifecycle rule '" + rule.getText("ID") + "' expires or archives live objects");
+        try {
+            checkReplication(existingKey);
+            List<BucketRule> lifecycleRules = readConfiguration("lifecycle", "LifecycleConfiguration")
+                    .map(lifecycle -> selectRules(lifecycle, "Rule"))
+                    .orElse(List.of());
+            checkExpiration(lifecycleRules);
+            checkVersioning(lifecycleRules);
+            if (lifecycleRules.stream().anyMatch(rule -> rule.hasTransition("INTELLIGENT_TIERING"))) {
+                // Servers differ in the name of this document's root element.
+                readConfiguration("intelligent-tiering", "List.*IntelligentTieringConfigurations.*")
+                        .ifPresent(this::checkArchiveTiers);
+            }
+        } catch (ObjectStoreException failure) {
+            addFinding("cannot check its settings: " + failure.getMessage());
+        }
+        return findings;
+    }
+
+    private void checkReplication(String key) {
+        S3Request request = client.newObjectRequest(HttpMethod.GET, key);
+        if (executeWithRetries(new S3Call<>("GET", key, request, S3Responses::decodeReplicationStatus))
+                .equals(Optional.of("REPLICA"))) {
+            addFinding("it is an asynchronous replica, which can lack objects and cannot fence the source's nodes");
+        }
+    }
+
+    private void checkExpiration(List<BucketRule> lifecycleRules) {
+        for (BucketRule rule : lifecycleRules) {
+            if (rule.expiresOrArchivesObjects()) {
+                addFinding("lifecycle rule '" + rule.element().getText("ID") + "' expires or archives live objects");
             }
         }
-        boolean versioned = readSetting("versioning", () -> readConfiguration("versioning", "VersioningConfiguration"))
+    }
+
+    private void checkVersioning(List<BucketRule> lifecycleRules) {
+        boolean versioned = readConfiguration("versioning", "VersioningConfiguration")
                 .filter(versioning -> versioning.getText("Status").equals("Enabled"))
                 .isPresent();
         if (versioned
-                && rules.stream()
-                        .noneMatch(rule -> prefix.startsWith(getPrefix(rule))
-                                && !rule.getChildren("NoncurrentVersionExpiration")
-                                        .isEmpty())) {
+                && lifecycleRules.stream()
+                        .noneMatch(rule -> rule.selectsAllObjects(keyPrefix) && rule.expiresDeletedObjects())) {
+            addFinding("versioning is enabled and no lifecycle rule expires all noncurrent versions,"
+                    + " so deletes free no space");
+        }
+    }
+
+    /** An Intelligent-Tiering configuration exists only to enable archive tiers. */
+    private void checkArchiveTiers(S3Xml configurations) {
+        for (BucketRule rule : selectRules(configurations, "IntelligentTieringConfiguration")) {
             addFinding(
-                    false,
-                    "versioning is enabled and no lifecycle rule expires noncurrent versions, so deletes free no space");
+                    "Intelligent-Tiering configuration '" + rule.element().getText("Id") + "' archives live objects");
         }
-        if (readSetting("replication status", () -> readReplicationStatus(existingKey))
-                .equals(Optional.of("REPLICA"))) {
-            addFinding(
-                    true, "it is an asynchronous replica, which can lack objects and cannot fence the source's nodes");
-        }
-        return List.copyOf(findings);
-    }
-
-    /** No object of a cluster has a tag, so a rule that requires one matches nothing. */
-    private static boolean isActive(S3Xml rule) {
-        return rule.getText("Status").equals("Enabled")
-                && getFilter(rule).getChildren("Tag").isEmpty();
-    }
-
-    private static boolean removesObjects(S3Xml rule) {
-        return rule.getChildren("Expiration").stream()
-                        .anyMatch(expiration -> !expiration.getText("Days").isEmpty()
-                                || !expiration.getText("Date").isEmpty())
-                || rule.getChildren("Transition").stream()
-                        .anyMatch(transition -> ARCHIVE_CLASSES.contains(transition.getText("StorageClass")));
-    }
-
-    private static String getPrefix(S3Xml rule) {
-        return getFilter(rule).getText("Prefix");
-    }
-
-    /** A rule's conditions are in the rule itself, in its Filter, or in that element's And. */
-    private static S3Xml getFilter(S3Xml rule) {
-        S3Xml filter = rule.getChildren("Filter").stream().findFirst().orElse(rule);
-        return filter.getChildren("And").stream().findFirst().orElse(filter);
-    }
-
-    /** Returns a configuration document of the bucket, or empty if it has none or the store lacks the feature. */
-    private Optional<S3Xml> readConfiguration(String subresource, String rootName) {
-        S3Request request = bucket.newBucketRequest(HttpMethod.GET).putParameter(subresource, "");
-        return bucket.executeCall(new S3Call<>(
-                "GET", "?" + subresource, request, response -> S3Responses.decodeConfiguration(response, rootName)));
-    }
-
-    private Optional<String> readReplicationStatus(String key) {
-        return bucket.executeCall(new S3Call<>(
-                "GET", key, bucket.newObjectRequest(HttpMethod.GET, key), S3Responses::decodeReplicationStatus));
-    }
-
-    private <T> Optional<T> readSetting(String description, Supplier<Optional<T>> request) {
-        try {
-            return request.get();
-        } catch (ObjectStoreException failure) {
-            addFinding(false, "cannot check " + description + ": " + failure.getMessage());
-            return Optional.empty();
+        if (configurations.getText("IsTruncated").equals("true")) {
+            addFinding("cannot check more than one page of Intelligent-Tiering configurations");
         }
     }
 
-    private void addFinding(boolean unsafe, String message) {
-        findings.add(new BucketFinding(unsafe, "bucket " + bucket.getUri().bucket() + ": " + message));
+    private List<BucketRule> selectRules(S3Xml document, String elementName) {
+        return document.getChildren(elementName).stream()
+                .map(BucketRule::new)
+                .filter(rule -> rule.selectsAnyObject(keyPrefix))
+                .toList();
+    }
+
+    private Optional<S3Xml> readConfiguration(String subresource, String rootNamePattern) {
+        S3Request request = client.newBucketRequest(HttpMethod.GET).putParameter(subresource, "");
+        return executeWithRetries(new S3Call<>(
+                "GET",
+                "?" + subresource,
+                request,
+                response -> S3Responses.decodeConfiguration(response, rootNamePattern)));
+    }
+
+    private <T> T executeWithRetries(S3Call<T> call) {
+        return RetryPolicy.BOUNDED.callWithRetries(environment, _ -> client.executeCall(call));
+    }
+
+    private void addFinding(String message) {
+        findings.add("bucket " + client.getUri().bucket() + ": " + message);
     }
 }

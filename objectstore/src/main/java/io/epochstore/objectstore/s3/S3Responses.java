@@ -90,10 +90,10 @@ final class S3Responses {
     }
 
     /** Returns a configuration document of a bucket, or empty if it has none or the store lacks the feature. */
-    static Optional<S3Xml> decodeConfiguration(FullHttpResponse response, String rootName) throws IOException {
+    static Optional<S3Xml> decodeConfiguration(FullHttpResponse response, String rootNamePattern) throws IOException {
         return switch (response.status().code()) {
             case 404, 405, 501 -> Optional.empty();
-            default -> Optional.of(decodeDocument(response, rootName));
+            default -> Optional.of(decodeDocument(response, rootNamePattern));
         };
     }
 
@@ -103,15 +103,15 @@ final class S3Responses {
         return Optional.ofNullable(response.headers().get("x-amz-replication-status"));
     }
 
-    /** Returns the root element {@code rootName}. S3 may send status 200 before it knows that the request fails. */
-    private static S3Xml decodeDocument(FullHttpResponse response, String rootName) throws IOException {
+    /** Returns the root element. S3 may send status 200 before it knows that the request fails. */
+    private static S3Xml decodeDocument(FullHttpResponse response, String rootNamePattern) throws IOException {
         requireSuccessStatus(response);
         S3Xml root = S3Xml.parse(response.content());
         if (root.name().equals(ErrorResponseException.ROOT_NAME)) {
             throw ErrorResponseException.decode(response);
         }
-        if (!root.name().equals(rootName)) {
-            throw new ProtocolException("response has root element " + root.name() + "; expected " + rootName);
+        if (!root.name().matches(rootNamePattern)) {
+            throw new ProtocolException("response has root element " + root.name() + "; expected " + rootNamePattern);
         }
         return root;
     }

@@ -5,7 +5,6 @@ import io.epochstore.objectstore.StripedObjectStore;
 import io.epochstore.objectstore.http.HttpTransport;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
-import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
@@ -29,7 +28,7 @@ public final class S3Stores implements AutoCloseable {
     private final List<BucketClient> clients;
     private final List<ObjectStore> buckets;
     private final ObjectStore store;
-    private final Scheduler scheduler;
+    private final Environment environment;
 
     private S3Stores(
             List<StoreUri> uris,
@@ -38,6 +37,7 @@ public final class S3Stores implements AutoCloseable {
             ByteBufAllocator allocator,
             String clientName,
             Runnable closeAction) {
+        this.environment = environment;
         this.closeAction = closeAction;
         clients = uris.stream()
                 .map(uri -> {
@@ -52,7 +52,6 @@ public final class S3Stores implements AutoCloseable {
                 })
                 .toList();
         buckets = clients.stream().<ObjectStore>map(S3ObjectStore::new).toList();
-        scheduler = environment.scheduler();
         store = buckets.size() == 1 ? buckets.getFirst() : new StripedObjectStore(buckets, environment.scheduler());
     }
 
@@ -89,17 +88,19 @@ public final class S3Stores implements AutoCloseable {
         return buckets;
     }
 
-    /** Returns the settings that lose data or leak space. Every bucket must have the small object {@code existingKey}. */
-    public List<BucketFinding> inspectBuckets(String existingKey) {
-        return Parallel.map(
-                        scheduler,
-                        "inspect-bucket",
-                        clients.size(),
-                        clients,
-                        client -> new BucketInspector(client).inspectSettings(existingKey))
-                .stream()
-                .flatMap(List::stream)
-                .toList();
+    /**
+     * Returns a message for each bucket setting that loses data, leaks space or cannot be read.
+     *
+     * @param existingKey a small object that every bucket has
+     */
+    public List<String> findUnsafeSettings(String existingKey) {
+        List<List<String>> findings = Parallel.map(
+                environment.scheduler(),
+                "inspect-bucket",
+                clients.size(),
+                clients,
+                client -> new BucketInspector(client, environment).findUnsafeSettings(existingKey));
+        return findings.stream().flatMap(List::stream).toList();
     }
 
     @Override

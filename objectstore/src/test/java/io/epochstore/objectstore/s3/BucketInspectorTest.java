@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,8 +25,10 @@ class BucketInspectorTest {
             "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
 
     private final Map<String, String> documents = new ConcurrentHashMap<>();
+    private final AtomicInteger requestCount = new AtomicInteger();
     private String bucketName = "data";
     private volatile int absentStatusCode = 404;
+    private volatile boolean throttlesEveryOtherRequest;
     private volatile String replicationStatus = "COMPLETED";
 
     @ParameterizedTest
@@ -39,8 +42,7 @@ class BucketInspectorTest {
     void ruleThatRemovesLiveObjectsIsUnsafeWhileEnabled(String rule) throws IOException {
         setLifecycleRule("Enabled", rule);
         assertThat(inspectBucket())
-                .containsExactly(
-                        new BucketFinding(true, "bucket data: lifecycle rule 'old' expires or archives live objects"));
+                .containsExactly("bucket data: lifecycle rule 'old' expires or archives live objects");
 
         setLifecycleRule("Disabled", rule);
         assertThat(inspectBucket()).isEmpty();
@@ -60,38 +62,85 @@ class BucketInspectorTest {
     }
 
     @Test
-    void versioningWarnsUnlessOldVersionsExpire() throws IOException {
+    void versioningIsUnsafeUnlessOldVersionsExpire() throws IOException {
         documents.put("versioning", VERSIONING);
-        assertThat(inspectBucket()).extracting(BucketFinding::unsafe).containsExactly(false);
+        assertSingleFinding("deletes free no space");
 
         setLifecycleRule("Enabled", "<NoncurrentVersionExpiration/>");
         assertThat(inspectBucket()).isEmpty();
     }
 
-    @Test
-    void replicaIsUnsafe() throws IOException {
-        replicationStatus = "REPLICA";
-        assertThat(inspectBucket()).extracting(BucketFinding::unsafe).containsExactly(true);
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<Prefix>prod/c1/</Prefix><NoncurrentVersionExpiration/>",
+                "<Filter><ObjectSizeLessThan>1000</ObjectSizeLessThan></Filter><NoncurrentVersionExpiration/>",
+                "<Filter><ObjectSizeGreaterThan>1000</ObjectSizeGreaterThan></Filter><NoncurrentVersionExpiration/>",
+                "<NoncurrentVersionExpiration><NewerNoncurrentVersions>1</NewerNoncurrentVersions></NoncurrentVersionExpiration>"
+            })
+    void versioningIsUnsafeIfSomeOldVersionsNeverExpire(String rule) throws IOException {
+        documents.put("versioning", VERSIONING);
+        setLifecycleRule("Enabled", rule);
+        assertSingleFinding("deletes free no space");
     }
 
     @Test
-    void deniedCheckWarnsAndUnsupportedCheckDoesNot() throws IOException {
+    void intelligentTieringIsUnsafeOnlyWithArchiveTiers() throws IOException {
+        setTieringConfiguration("prod/", false);
+        assertThat(inspectBucket()).isEmpty();
+
+        setLifecycleRule("Enabled", "<Transition><StorageClass>INTELLIGENT_TIERING</StorageClass></Transition>");
+        assertSingleFinding("configuration 'cold' archives live objects");
+
+        setTieringConfiguration("logs/", false);
+        assertThat(inspectBucket()).isEmpty();
+
+        setTieringConfiguration("logs/", true);
+        assertSingleFinding("cannot check more than one page");
+    }
+
+    @Test
+    void replicaIsUnsafe() throws IOException {
+        replicationStatus = "REPLICA";
+        assertSingleFinding("asynchronous replica");
+    }
+
+    @Test
+    void deniedCheckIsUnsafeAndUnsupportedCheckIsNot() throws IOException {
         absentStatusCode = 403;
-        assertThat(inspectBucket()).extracting(BucketFinding::unsafe).containsExactly(false, false);
+        assertSingleFinding("cannot check its settings: GET ?lifecycle");
 
         absentStatusCode = 501;
         assertThat(inspectBucket()).isEmpty();
     }
 
     @Test
-    void directoryBucketWarnsThatItsLifecycleRulesAreUnchecked() throws IOException {
+    void throttledChecksAreRetried() throws IOException {
+        throttlesEveryOtherRequest = true;
+        setLifecycleRule("Enabled", EXPIRATION);
+        assertSingleFinding("expires or archives live objects");
+    }
+
+    @Test
+    void directoryBucketIsUnsafeBecauseItsLifecycleRulesAreUnchecked() throws IOException {
         bucketName = "data--euw1-az1--x-s3";
         absentStatusCode = 501;
-        assertThat(inspectBucket())
-                .extracting(BucketFinding::message)
-                .singleElement()
-                .asString()
-                .contains("cannot check lifecycle rules");
+        assertSingleFinding("cannot check lifecycle rules");
+    }
+
+    private void assertSingleFinding(String expectedText) throws IOException {
+        assertThat(inspectBucket()).singleElement().asString().contains(expectedText);
+    }
+
+    private void setTieringConfiguration(String prefix, boolean truncated) {
+        documents.put("intelligent-tiering", """
+                <ListIntelligentTieringConfigurationsResult>
+                  <IntelligentTieringConfiguration>
+                    <Id>cold</Id><Status>Enabled</Status><Filter><Prefix>%s</Prefix></Filter>
+                  </IntelligentTieringConfiguration>
+                  <IsTruncated>%s</IsTruncated>
+                </ListIntelligentTieringConfigurationsResult>
+                """.formatted(prefix, truncated));
     }
 
     private void setLifecycleRule(String status, String rule) {
@@ -101,10 +150,14 @@ class BucketInspectorTest {
                         .formatted(status, rule));
     }
 
-    private List<BucketFinding> inspectBucket() throws IOException {
+    private List<String> inspectBucket() throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         server.createContext("/", exchange -> {
             try (exchange) {
+                if (throttlesEveryOtherRequest && requestCount.getAndIncrement() % 2 == 0) {
+                    exchange.sendResponseHeaders(503, -1);
+                    return;
+                }
                 String query = exchange.getRequestURI().getQuery();
                 String document = query == null ? "content" : documents.get(query.replace("=", ""));
                 byte[] body = Objects.requireNonNullElse(document, "<Error/>").getBytes(UTF_8);
@@ -117,7 +170,7 @@ class BucketInspectorTest {
         var uris = StoreUri.parseList("s3://" + bucketName + "/prod?endpoint=http://127.0.0.1:"
                 + server.getAddress().getPort());
         try (S3Stores stores = S3Stores.open(uris, SystemEnvironment.create(), ByteBufAllocator.DEFAULT, "test")) {
-            return stores.inspectBuckets("cluster");
+            return stores.findUnsafeSettings("cluster");
         } finally {
             server.stop(0);
         }
