@@ -23,6 +23,23 @@ The cost is one more round trip, except for a new writer and for a create with a
 policy is now logged, since it must outdate undelivered requests too. Versions of names are in memory and include the
 epoch, so a create that is still retrying cannot tell a takeover from a deletion, and creates the name again.
 
+## A create applies at most once
+
+That last case was a wrong result: one call could create two segments, and undo another client's deletion. The client now keeps
+its version after a lost reply, as it does for `SetRetention`. That alone would have failed every create that a crash interrupts,
+so versions had to survive a takeover.
+
+| Option | Result |
+|---|---|
+| A stored count of deletions | Rejected: a node of the earlier release would delete without counting, during an upgrade |
+| The commit time as the version | Rejected: two chunks can have the same time |
+| The log slot as the version | Chosen, and the only one built. The inherited log gives the successor the recent deletions, and nothing new is stored |
+
+The client's version cache is gone, since a cached version soon precedes the live log. Every create therefore takes two round
+trips, as a client's first in each container already did. After a lost reply, the outcome is reported as unknown without a deletion
+of the name in three cases: a deletion with the same hash (1 in 1,024), a checkpoint and then a takeover, or two takeovers of an idle
+container, each before the retry is answered.
+
 ## Offsets after a client restart
 
 The client advanced `acknowledged_sequence` when a reply reached its event loop, before the callback thread completed

@@ -81,8 +81,10 @@ export class Cluster {
   async callVersioned(containerId, method, createRequest, getReply = (response) => response) {
     let expectedVersion = '0';
     for (;;) {
+      let attemptCount = 0;
       try {
         return await this.callOwner(containerId, (stub, metadata, options) => {
+          attemptCount++;
           let call;
           const response = new Promise((resolve, reject) => {
             const onResponse = (error, value) => (error ? reject(error) : resolve(value));
@@ -92,6 +94,10 @@ export class Cluster {
         });
       } catch (error) {
         if (error.reason !== 'VERSION_MISMATCH') throw error;
+        // An earlier attempt may have been applied, and a newer version would apply the call a second time.
+        if (expectedVersion !== '0' && attemptCount > 1) {
+          throw new Error(`the outcome of ${method} is unknown`, { cause: error });
+        }
         expectedVersion = error.currentVersion;
       }
     }

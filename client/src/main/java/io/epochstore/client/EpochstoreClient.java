@@ -3,7 +3,6 @@ package io.epochstore.client;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
-import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.CreateSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentResponse;
@@ -21,10 +20,8 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -56,6 +53,10 @@ public final class EpochstoreClient implements AutoCloseable {
                     ? ErrorDetail.getDefaultInstance()
                     : response.getError());
 
+    private static final UnaryMethod<CreateSegmentRequest, SegmentResponse> CREATE = UnaryMethod.ofMutation(
+                    SegmentServiceGrpc.getCreateSegmentMethod(), SegmentResponse::getError)
+            .withVersionCheck(VersionCheck.ofOverwrite((request, version) ->
+                    request.toBuilder().setExpectedVersion(version).build()));
     private static final UnaryMethod<SetRetentionRequest, SegmentResponse> SET_RETENTION = UnaryMethod.ofMutation(
                     SegmentServiceGrpc.getSetRetentionMethod(), SegmentResponse::getError)
             .withVersionCheck(VersionCheck.ofOverwrite((request, version) ->
@@ -69,9 +70,6 @@ public final class EpochstoreClient implements AutoCloseable {
     private final AppendPipeline appendPipeline;
     private final SubscriptionStreams subscriptionStreams;
     private final AdminClient admin;
-
-    /** The latest version for creates, by container id. It saves most creates a round trip. */
-    private final Map<Integer, Long> nameVersions = new ConcurrentHashMap<>();
 
     private EpochstoreClient(Transport transport, RoutingTable routes, Destination anyNode, ClientConfig config) {
         this.transport = transport;
@@ -123,26 +121,20 @@ public final class EpochstoreClient implements AutoCloseable {
     }
 
     /**
-     * Creates an empty segment, or fails with {@link ErrorReason#SEGMENT_EXISTS}.
+     * Creates an empty segment at most once, or fails with {@link ErrorReason#SEGMENT_EXISTS}. Fails with
+     * {@link OutcomeUnknownException} if a reply is lost and the name may have been deleted by the time of the retry.
      *
      * @param name 1 to 255 bytes of UTF-8 without control characters
      */
     public CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention) {
         // The variant bits make this half of a random UUID non-zero, as the protocol requires.
         long creationToken = UUID.randomUUID().getLeastSignificantBits();
-        int containerId = Routing.getContainerOfName(name, getContainerCount());
         CreateSegmentRequest request = CreateSegmentRequest.newBuilder()
                 .setName(name)
                 .setRetention(retention.toMessage())
                 .setCreationToken(creationToken)
-                .setExpectedVersion(nameVersions.getOrDefault(containerId, 0L))
                 .build();
-        var method = UnaryMethod.ofMutation(SegmentServiceGrpc.getCreateSegmentMethod(), SegmentResponse::getError)
-                .withVersionCheck(VersionCheck.ofRepeatable((refused, version) -> {
-                    nameVersions.put(containerId, version);
-                    return refused.toBuilder().setExpectedVersion(version).build();
-                }));
-        return requestSegment(() -> routes.getRouteOfName(name), method, request);
+        return requestSegment(() -> routes.getRouteOfName(name), CREATE, request);
     }
 
     /** Returns the current state of the segment called {@code name}. */

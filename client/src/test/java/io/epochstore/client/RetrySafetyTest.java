@@ -44,6 +44,20 @@ class RetrySafetyTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void createIsNotRepeatedAfterItsNameWasDeleted() throws Exception {
+        var result = client.createSegment(findNameInFirstContainer());
+        nodeA.creates.take().complete(createMismatch(4));
+        nodeA.creates.take().fail(Status.UNAVAILABLE);
+
+        var retry = nodeA.creates.take();
+        retry.complete(createMismatch(6));
+
+        assertThat(retry.request().getExpectedVersion()).isEqualTo(4);
+        assertFailed(result, OutcomeUnknownException.class);
+        assertThat(nodeA.creates).isEmpty();
+    }
+
+    @Test
     void truncationAboveLengthIsUnknownWhileDelayedCopyCanApply() throws Exception {
         var result = client.truncateSegment(SEGMENT_ID, 100);
         nodeA.truncations.take().fail(Status.UNAVAILABLE);

@@ -3,13 +3,11 @@ package io.epochstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SegmentResponse;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,12 +101,7 @@ class RoutingFailoverTest extends ScriptedClusterFixture {
 
     @Test
     void retriesCreateAtNewOwnerWithSameToken() throws Exception {
-        String name = IntStream.range(0, 100)
-                .mapToObj(index -> "truck-" + index)
-                .filter(candidate -> Routing.getContainerOfName(candidate, ScriptedNode.CONTAINER_COUNT) == 0)
-                .findFirst()
-                .orElseThrow();
-        var result = client.createSegment(name);
+        var result = client.createSegment(findNameInFirstContainer());
         long token = nodeA.creates.take().request().getCreationToken();
 
         publishRoute(nodeC.createRoute(0, 2, true));
@@ -124,7 +117,9 @@ class RoutingFailoverTest extends ScriptedClusterFixture {
     @Test
     void mutationWithoutResponseHasUnknownOutcomeButReadDoesNot() {
         reconnectClient(createConfig().setRequestTimeout(Duration.ofMillis(200)));
-        assertFailed(client.createSegment("truck"), OutcomeUnknownException.class);
+        assertFailed(client.truncateSegment(SEGMENT_ID, 0), OutcomeUnknownException.class);
+        // A create that has not received a version cannot apply.
+        assertFailed(client.createSegment("truck"), UnavailableException.class);
         assertFailed(client.read(SEGMENT_ID, 0, 1), UnavailableException.class);
     }
 

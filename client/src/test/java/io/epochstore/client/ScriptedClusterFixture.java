@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.OpenWriterReply;
 import io.epochstore.protocol.v1.OpenWriterResponse;
@@ -20,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -123,5 +125,13 @@ abstract class ScriptedClusterFixture {
                 .forEach(node -> node.sendUpdate(RoutingUpdate.newBuilder()
                         .setStale(staleNodes.contains(node))
                         .build()));
+    }
+
+    static String findNameInFirstContainer() {
+        return IntStream.range(0, 100)
+                .mapToObj(index -> "truck-" + index)
+                .filter(candidate -> Routing.getContainerOfName(candidate, ScriptedNode.CONTAINER_COUNT) == 0)
+                .findFirst()
+                .orElseThrow();
     }
 }

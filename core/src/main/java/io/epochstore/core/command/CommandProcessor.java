@@ -71,6 +71,7 @@ public final class CommandProcessor {
             CommitActivity activity,
             CommitClock commitClock,
             CommittedState state,
+            NameVersions nameVersions,
             MemoryAccount account,
             OwnershipConfirmer confirmer,
             CommitListener listener) {
@@ -82,7 +83,7 @@ public final class CommandProcessor {
         this.pacer = new CommitPacer(
                 settings.policy(), activity, context.environment().clock());
         this.log = new GroupCommit(context, settings, pacer, commitClock, state, account, confirmer, listener);
-        this.machine = new StateMachine(log, context.store().containerId(), context.epoch(), settings.cachedRowCount());
+        this.machine = new StateMachine(log, context.store().containerId(), nameVersions, settings.cachedRowCount());
     }
 
     /** Returns the lowest uncommitted log slot. Thread-safe. */

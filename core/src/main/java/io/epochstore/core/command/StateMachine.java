@@ -40,10 +40,10 @@ final class StateMachine {
     /** The source of segment ids and writer generations. Sharing it keeps generations unique after a writer expires. */
     private long nextSerial;
 
-    StateMachine(GroupCommit log, int containerId, long epoch, int cachedRowCount) {
+    StateMachine(GroupCommit log, int containerId, NameVersions nameVersions, int cachedRowCount) {
         this.log = log;
         this.containerId = containerId;
-        this.nameVersions = new NameVersions(epoch);
+        this.nameVersions = nameVersions;
         this.segments = new RowCache<>(cachedRowCount);
         this.names = new RowCache<>(cachedRowCount);
         this.writers = new RowCache<>(cachedRowCount);
@@ -120,7 +120,7 @@ final class StateMachine {
             }
             throw new ContainerException(ErrorCode.SEGMENT_EXISTS, "segment '" + name + "' already exists");
         }
-        expectedVersion.ifPresent(version -> nameVersions.checkVersion(name, version));
+        expectedVersion.ifPresent(version -> nameVersions.checkVersion(name, version, log.getOpenSlot()));
         long segmentId = Math.multiplyExact(nextSerial++, Format.MAX_CONTAINERS) + containerId;
         var create = new LogOperation.CreateSegment(segmentId, name, retention, creationToken);
         entry.setValue(new NameBinding(segmentId, creationToken));
@@ -133,7 +133,7 @@ final class StateMachine {
         segment.apply(operation);
         if (segment.isDeleted()) {
             names.put(segment.getName(), null, commandSerial);
-            nameVersions.recordDeletion(segment.getName());
+            nameVersions.recordDeletion(segment.getName(), log.getOpenSlot());
         }
         log.addOperation(operation, MemoryAccount.NAMED_OPERATION_BYTES);
     }

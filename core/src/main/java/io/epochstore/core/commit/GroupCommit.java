@@ -5,6 +5,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.epoch.OneShotTimer;
 import io.epochstore.core.epoch.OwnershipConfirmer;
+import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.log.LogBatch;
 import io.epochstore.core.log.LogChunk;
 import io.epochstore.core.log.LogOperation;
@@ -99,6 +100,11 @@ public final class GroupCommit implements LogWriter.Listener {
     public long getCommittedSerial() {
         Group oldest = inFlight.isEmpty() ? open : inFlight.getFirst();
         return oldest.requests.isEmpty() ? appliedSerial : oldest.firstSerial - 1;
+    }
+
+    /** Returns the log slot that an operation added now will have. */
+    public LogKey getOpenSlot() {
+        return new LogKey(context.store().containerId(), context.epoch(), writer.getNextOffset());
     }
 
     public boolean hasOpenChunk() {

@@ -9,6 +9,7 @@ import io.epochstore.core.checkpoint.Publisher;
 import io.epochstore.core.checkpoint.VersionSet;
 import io.epochstore.core.command.Command;
 import io.epochstore.core.command.CommandProcessor;
+import io.epochstore.core.command.NameVersions;
 import io.epochstore.core.commit.CommitClock;
 import io.epochstore.core.commit.CommitListener;
 import io.epochstore.core.epoch.EpochContext;
@@ -67,8 +68,17 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 context.store().objects(),
                 context.environment().clock(),
                 config.gc().maxClockSkew());
+        var nameVersions = new NameVersions(recovered.logStart(), recovered.liveLog());
         commands = new CommandProcessor(
-                context, config.commit(), node.commitActivity(), commitClock, state, account, confirmer, this);
+                context,
+                config.commit(),
+                node.commitActivity(),
+                commitClock,
+                state,
+                nameVersions,
+                account,
+                confirmer,
+                this);
         queries = new SegmentQueries(context, state, confirmer, source);
         tails = new TailRegistry(context, state, confirmer, source);
         versions = new VersionSet(context, scope.getTableStore(), state, recovered.journal(), this::onNewVersion);

@@ -1,6 +1,7 @@
 package io.epochstore.core.takeover;
 
 import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.log.LogHeader;
 import java.util.List;
 
@@ -8,9 +9,19 @@ import java.util.List;
  * The committed state of a container: the tables of {@code journal}, followed by the operations in {@code liveLog}.
  *
  * @param liveLog the headers of all committed live log chunks, in commit order
+ * @param logStart a slot from which on every commit is in {@code liveLog}
  */
-public record RecoveredState(JournalState journal, List<LogHeader> liveLog) {
+public record RecoveredState(JournalState journal, List<LogHeader> liveLog, LogKey logStart) {
     public RecoveredState {
         liveLog = List.copyOf(liveLog);
+    }
+
+    public RecoveredState(JournalState journal, List<LogHeader> liveLog) {
+        this(
+                journal,
+                liveLog,
+                liveLog.isEmpty()
+                        ? new LogKey(journal.containerId(), journal.epoch(), journal.logStart())
+                        : liveLog.getFirst().key());
     }
 }

@@ -202,7 +202,8 @@ public final class Takeover {
                 previous.journalSeal().offset(),
                 previous.logSeal().offset(),
                 snapshot));
-        return new RecoveredState(snapshot, previous.state().liveLog());
+        return new RecoveredState(
+                snapshot, previous.state().liveLog(), previous.state().logStart());
     }
 
     private void createRecord(EpochRecord epochRecord) {

@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy of a request that arrives after later requests, at the same owner or at its successor, has no effect. */
@@ -58,8 +59,8 @@ class DelayedRequestTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void delayedCreateDoesNotRestoreDeletedName(boolean takenOver) {
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void delayedCreateDoesNotRestoreDeletedName(boolean checkpointed, boolean takenOver) {
         runScenario(cluster -> {
             Container first = cluster.openContainer("a");
             OptionalLong version =
@@ -68,6 +69,9 @@ class DelayedRequestTest {
                     .segmentId();
             cluster.await(first.deleteSegment(segmentId));
             cluster.await(first.createSegment("other", ONE_BYTE, 8, version));
+            if (checkpointed) {
+                cluster.await(first.checkpointNow());
+            }
             Container owner = takenOver ? cluster.openContainer("b") : first;
 
             OptionalLong newVersion = awaitMismatch(cluster, owner.createSegment("truck", ONE_BYTE, 7, version));
@@ -76,6 +80,43 @@ class DelayedRequestTest {
                     cluster.await(owner.createSegment("truck", RetentionPolicy.KEEP_ALL, 9, newVersion));
             cluster.assertFailure(ErrorCode.SEGMENT_NOT_FOUND, owner.deleteSegment(segmentId));
             assertThat(cluster.await(owner.getSegmentInfo("truck"))).isEqualTo(recreated);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void createVersionSurvivesTakeover(boolean otherNameDeleted) {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            long otherId = cluster.createSegment(first, "other").segmentId();
+            cluster.await(first.checkpointNow());
+            OptionalLong version =
+                    awaitMismatch(cluster, first.createSegment("truck", ONE_BYTE, 7, OptionalLong.of(0)));
+            if (otherNameDeleted) {
+                cluster.await(first.deleteSegment(otherId));
+            }
+
+            Container second = cluster.openContainer("b");
+
+            SegmentInfo created = cluster.await(second.createSegment("truck", ONE_BYTE, 7, version));
+            assertThat(cluster.await(second.getSegmentInfo("truck"))).isEqualTo(created);
+        });
+    }
+
+    @Test
+    void versionThatCommitsWithDeletionCreatesNameAgain() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            long segmentId = cluster.createSegment(container, "truck").segmentId();
+            var deletion = container.deleteSegment(segmentId);
+
+            OptionalLong version =
+                    awaitMismatch(cluster, container.createSegment("truck", ONE_BYTE, 7, OptionalLong.of(0)));
+
+            assertThat(deletion).isCompleted();
+            assertThat(cluster.await(container.createSegment("truck", ONE_BYTE, 7, version))
+                            .segmentId())
+                    .isGreaterThan(segmentId);
         });
     }
 
