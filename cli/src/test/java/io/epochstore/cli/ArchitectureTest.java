@@ -55,7 +55,7 @@ class ArchitectureTest {
                     core        | simulator protocol client server emulator harness cli objectstore.s3
                     protocol    | runtime objectstore simulator core client server emulator harness cli
                     client      | runtime objectstore simulator core server emulator harness cli
-                    emulator    | runtime objectstore simulator core protocol client server harness cli
+                    emulator    | objectstore simulator core protocol client server harness cli
                     server      | simulator client emulator harness cli
                     harness     | simulator server verifier cli
                     verifier    | simulator core server cli harness.load harness.trace harness.verify harness.fault

@@ -3,6 +3,8 @@ package io.epochstore.emulator.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
+import io.epochstore.runtime.memory.NativeMemory;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +36,7 @@ final class BlockPool {
                     "the memory limit of " + (long) capacityBlocks * BLOCK_BYTES + " bytes is reached");
         }
         while (slabs.size() < Math.ceilDiv(nextUnusedBlock + newBlockCount, BLOCKS_PER_SLAB)) {
-            slabs.add(NativeMemory.allocateBuffer((long) BLOCKS_PER_SLAB * BLOCK_BYTES));
+            slabs.add(allocateSlab());
         }
         for (int index = fromIndex; index < toIndex; index++) {
             blocks[index] = freeBlockCount > 0 ? freeBlocks[--freeBlockCount] : nextUnusedBlock++;
@@ -69,5 +71,14 @@ final class BlockPool {
     /** Returns a view of part of a block that the caller has allocated. */
     ByteBuffer sliceBlock(int block, int offset, int length) {
         return slabs.get(block / BLOCKS_PER_SLAB).slice((block % BLOCKS_PER_SLAB) * BLOCK_BYTES + offset, length);
+    }
+
+    /** Returns uninitialized memory that is freed once it is unreachable. */
+    private static ByteBuffer allocateSlab() throws StorageFullException {
+        long sizeBytes = (long) BLOCKS_PER_SLAB * BLOCK_BYTES;
+        return NativeMemory.tryReserveRegion(sizeBytes, Arena.ofAuto())
+                .orElseThrow(() -> new StorageFullException(
+                        "the operating system refused an allocation of " + sizeBytes + " bytes"))
+                .asByteBuffer();
     }
 }

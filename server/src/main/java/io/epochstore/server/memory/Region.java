@@ -1,8 +1,10 @@
 package io.epochstore.server.memory;
 
-import static io.epochstore.server.memory.NativeMemory.HUGE_PAGE_BYTES;
+import static io.epochstore.runtime.memory.NativeMemory.HUGE_PAGE_BYTES;
 
+import io.epochstore.runtime.memory.NativeMemory;
 import io.epochstore.server.memory.FreeRanges.Range;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -21,7 +23,9 @@ final class Region {
     private volatile long residentBytes;
 
     Region(long sizeBytes) {
-        this.memory = NativeMemory.reserveRegion(sizeBytes);
+        this.memory = NativeMemory.tryReserveRegion(sizeBytes, Arena.global())
+                .orElseThrow(
+                        () -> new IllegalStateException("cannot reserve " + sizeBytes + " bytes of native memory"));
         this.freeRanges = new FreeRanges(sizeBytes);
     }
 

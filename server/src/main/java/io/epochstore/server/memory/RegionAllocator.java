@@ -1,5 +1,6 @@
 package io.epochstore.server.memory;
 
+import io.epochstore.runtime.memory.NativeMemory;
 import io.epochstore.server.memory.FreeRanges.Range;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
