@@ -5,48 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.epochstore.emulator.control.Operation;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-@Timeout(60)
-@ParameterizedClass(name = "onDisk={0}")
-@ValueSource(booleans = {false, true})
-class MultipartUploadTest {
+class MultipartUploadTest extends SdkTestBase {
     private static final int MIN_PART_BYTES = 5 << 20;
     private static final long MEMORY_LIMIT_BYTES = 12 << 20;
 
-    @Parameter
-    boolean isOnDisk;
-
-    private EmulatorFixture fixture;
-    private S3Client sdk;
-
-    @BeforeEach
-    void startEmulator(@TempDir Path directory) throws IOException {
-        EmulatorOptions options = isOnDisk ? EmulatorOptions.onDisk(directory) : EmulatorOptions.inMemory();
-        fixture = new EmulatorFixture(options.withMemoryLimitBytes(MEMORY_LIMIT_BYTES));
-        sdk = fixture.createSdkClient();
-    }
-
-    @AfterEach
-    void stopEmulator() {
-        sdk.close();
-        fixture.close();
+    @Override
+    EmulatorOptions adjustOptions(EmulatorOptions options) {
+        return options.withMemoryLimitBytes(MEMORY_LIMIT_BYTES);
     }
 
     @Test

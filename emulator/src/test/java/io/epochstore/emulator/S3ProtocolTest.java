@@ -7,7 +7,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
-import java.nio.file.Path;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Base64;
@@ -16,46 +15,17 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.DeletedObject;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Checks both storage modes with the AWS SDK's default settings and with plain HTTP. */
-@Timeout(60)
-@ParameterizedClass(name = "onDisk={0}")
-@ValueSource(booleans = {false, true})
-class S3ProtocolTest {
-    @Parameter
-    boolean isOnDisk;
-
-    private EmulatorFixture fixture;
-    private S3Client sdk;
-
-    @BeforeEach
-    void startEmulator(@TempDir Path directory) throws IOException {
-        fixture = new EmulatorFixture(isOnDisk ? EmulatorOptions.onDisk(directory) : EmulatorOptions.inMemory());
-        sdk = fixture.createSdkClient();
-    }
-
-    @AfterEach
-    void stopEmulator() {
-        sdk.close();
-        fixture.close();
-    }
-
+class S3ProtocolTest extends SdkTestBase {
     @Test
     void storesObjectsOfAnySize() {
         sdk.createBucket(request -> request.bucket("other"));
