@@ -28,9 +28,9 @@ class ArchitectureTest {
             List.of("layout", "api"),
             List.of("table", "chunk", "log", "journal", "epoch"),
             List.of("metadata", "takeover"),
-            List.of("read", "segment"),
-            List.of("commit", "checkpoint"),
-            List.of("command", "compaction", "gc"),
+            List.of("segment"),
+            List.of("commit", "checkpoint", "read"),
+            List.of("command", "query", "tail", "compaction", "gc"),
             List.of("container", "fsck"));
 
     /** Calls that the simulator cannot control. */

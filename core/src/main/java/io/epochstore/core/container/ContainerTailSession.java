@@ -1,8 +1,8 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.api.TailSession;
-import io.epochstore.core.segment.TailRegistry;
-import io.epochstore.core.segment.TailSubscriber;
+import io.epochstore.core.tail.TailRegistry;
+import io.epochstore.core.tail.TailSubscriber;
 import java.util.function.Consumer;
 
 /** Forwards the calls of a tail session to whichever epoch serves the container. */

@@ -14,13 +14,13 @@ import io.epochstore.core.commit.CommitClock;
 import io.epochstore.core.commit.CommitListener;
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.epoch.OwnershipConfirmer;
+import io.epochstore.core.query.SegmentQueries;
 import io.epochstore.core.read.ReadAheadThrottle;
+import io.epochstore.core.read.SegmentReaders;
 import io.epochstore.core.segment.CommittedState;
 import io.epochstore.core.segment.LiveChunk;
 import io.epochstore.core.segment.MemoryAccount;
-import io.epochstore.core.segment.SegmentQueries;
-import io.epochstore.core.segment.SegmentSource;
-import io.epochstore.core.segment.TailRegistry;
+import io.epochstore.core.tail.TailRegistry;
 import io.epochstore.core.takeover.RecoveredState;
 import io.epochstore.objectstore.ObjectStoreException;
 import java.util.List;
@@ -63,7 +63,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         journalRecordsPerEpoch = config.journalRecordsPerEpoch();
         state = new CommittedState(context, account, scope.openTables(recovered.journal()), recovered.liveLog());
         var confirmer = new OwnershipConfirmer(context);
-        var source = new SegmentSource(context, state, node.reads(), load.readBytes());
+        var readers = new SegmentReaders(context, state, node.reads(), load.readBytes());
         var commitClock = new CommitClock(
                 context.store().objects(),
                 context.environment().clock(),
@@ -79,8 +79,8 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 account,
                 confirmer,
                 this);
-        queries = new SegmentQueries(context, state, confirmer, source);
-        tails = new TailRegistry(context, state, confirmer, source);
+        queries = new SegmentQueries(context, state, confirmer, readers);
+        tails = new TailRegistry(context, state, confirmer, readers);
         versions = new VersionSet(context, scope.getTableStore(), state, recovered.journal(), this::onNewVersion);
         publisher = new Publisher(
                 context, scope.getTableStore(), versions, config.checkpoint().maxDelay());

@@ -11,12 +11,12 @@ import java.util.Iterator;
 import java.util.List;
 
 /** Maps checkpointed ranges of a segment to fragments of pack and segment chunks. Thread-safe. */
-public final class ExtentResolver {
+final class ExtentResolver {
     private static final int MAX_FRAGMENTS = 128;
 
     private final ChunkReader chunkReader;
 
-    public ExtentResolver(ChunkReader chunkReader) {
+    ExtentResolver(ChunkReader chunkReader) {
         this.chunkReader = chunkReader;
     }
 
@@ -25,7 +25,7 @@ public final class ExtentResolver {
      *
      * @throws IllegalStateException if the extents leave a gap in the range
      */
-    public List<Fragment> resolveFragments(MetadataView metadata, long segmentId, long offset, long endOffset) {
+    List<Fragment> resolveFragments(MetadataView metadata, long segmentId, long offset, long endOffset) {
         Iterator<ExtentRow> extents = metadata.scanExtents(segmentId, offset).iterator();
         List<Fragment> fragments = new ArrayList<>();
         long nextOffset = offset;

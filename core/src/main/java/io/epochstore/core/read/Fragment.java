@@ -4,10 +4,10 @@ import io.epochstore.core.layout.CorruptObjectException;
 import io.netty.buffer.ByteBuf;
 
 /** A contiguous range of a segment that one object holds. It owns no buffer, so it needs no release. */
-public record Fragment(long startOffset, int length, RangeReader reader) {
+record Fragment(long startOffset, int length, RangeReader reader) {
     /** Reads part of a fragment. Thread-safe. */
     @FunctionalInterface
-    public interface RangeReader {
+    interface RangeReader {
         /**
          * Returns exactly {@code length} verified bytes from the segment offset {@code offset}. Blocks. The caller releases them.
          *
@@ -16,7 +16,7 @@ public record Fragment(long startOffset, int length, RangeReader reader) {
         ByteBuf readRange(long offset, int length);
     }
 
-    public long getEndOffset() {
+    long getEndOffset() {
         return startOffset + length;
     }
 }

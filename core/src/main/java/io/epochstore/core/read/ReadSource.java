@@ -5,7 +5,7 @@ import io.epochstore.core.layout.CorruptObjectException;
 import java.util.List;
 
 /** Locates segment bytes in the newest committed state of a container. Thread-safe; methods block. */
-public interface ReadSource {
+interface ReadSource {
     /**
      * Returns a bounded number of consecutive fragments, of which the first contains {@code offset}. They need not reach
      * {@code endOffset}.

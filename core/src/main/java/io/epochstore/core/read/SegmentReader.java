@@ -19,7 +19,7 @@ public final class SegmentReader implements AutoCloseable {
     private boolean closed;
 
     /** Creates a reader whose buffers are charged to the read budget until they are returned. Makes no request. */
-    public SegmentReader(
+    SegmentReader(
             ReadSource source,
             long segmentId,
             long startOffset,

@@ -1,4 +1,4 @@
-/** Reads byte ranges of a segment from its chunks, with parallel read-ahead in bounded memory. */
+/** Reads committed byte ranges of a segment from its chunks and the live log, with parallel read-ahead in bounded memory. */
 @NullMarked
 package io.epochstore.core.read;
 

@@ -48,7 +48,7 @@ public final class LiveChunk {
         return chargedBytes;
     }
 
-    synchronized boolean hasContent() {
+    public synchronized boolean hasContent() {
         return content != null;
     }
 

@@ -23,7 +23,7 @@ public final class Rejections {
     }
 
     /** Checks a name, a name prefix or a page bound. The messages omit the text, which may not be printable. */
-    static void checkNamePart(String parameter, String text) {
+    public static void checkNamePart(String parameter, String text) {
         if (text.codePoints()
                 .anyMatch(codePoint ->
                         Character.isISOControl(codePoint) || Character.getType(codePoint) == Character.SURROGATE)) {
@@ -83,7 +83,7 @@ public final class Rejections {
         }
     }
 
-    static void checkReadable(SegmentState segment, long offset) {
+    public static void checkReadable(SegmentState segment, long offset) {
         checkAtLeast("offset", offset, 0);
         checkWithinLength(segment, offset);
         if (offset < segment.getStartOffset()) {

@@ -41,14 +41,14 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     public record Counters(long nextSerial, long lastCommitTimeMillis) {}
 
     /** One segment's part of a live log chunk. */
-    record Section(LiveChunk chunk, SegmentOperations operations) {
-        long getCommitTimeMillis() {
+    public record Section(LiveChunk chunk, SegmentOperations operations) {
+        public long getCommitTimeMillis() {
             return chunk.getHeader().commitTimeMillis();
         }
     }
 
     /** Returns the sections of a segment, oldest first. */
-    List<Section> findSections(long segmentId) {
+    public List<Section> findSections(long segmentId) {
         List<Section> sections = new ArrayList<>();
         for (LiveChunk chunk : log) {
             chunk.getHeader().findSegment(segmentId).ifPresent(found -> sections.add(new Section(chunk, found)));
@@ -57,13 +57,13 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     /** Returns the segment, or throws {@code SEGMENT_NOT_FOUND}. */
-    SegmentState requireSegment(long segmentId, NameScope scope) {
+    public SegmentState requireSegment(long segmentId, NameScope scope) {
         SegmentState segment = requireSegment(segmentId);
         segment.checkAccess(scope);
         return segment;
     }
 
-    SegmentState requireSegment(long segmentId) {
+    public SegmentState requireSegment(long segmentId) {
         return Rejections.requireSegment(
                 segmentId, loadSegments(List.of(segmentId)).get(segmentId));
     }
@@ -112,7 +112,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     /** Returns the final segment id of each name that the log changes; empty if the name ends up free. */
-    Map<String, Optional<Long>> getNameChanges() {
+    public Map<String, Optional<Long>> getNameChanges() {
         Map<String, Optional<Long>> changes = new LinkedHashMap<>();
         for (LiveChunk chunk : log) {
             for (LogOperation operation : chunk.getHeader().getControlOperations()) {

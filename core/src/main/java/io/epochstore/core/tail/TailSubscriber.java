@@ -1,4 +1,4 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.tail;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.NameScope;

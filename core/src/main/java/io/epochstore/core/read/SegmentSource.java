@@ -1,4 +1,4 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.read;
 
 import io.epochstore.core.chunk.ChunkReader;
 import io.epochstore.core.epoch.EpochContext;
@@ -6,42 +6,25 @@ import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.log.LogChunk;
 import io.epochstore.core.log.LogReader;
 import io.epochstore.core.log.SegmentOperations;
-import io.epochstore.core.read.ExtentResolver;
-import io.epochstore.core.read.Fragment;
-import io.epochstore.core.read.ReadResources;
-import io.epochstore.core.read.ReadSource;
-import io.epochstore.core.read.SegmentReader;
+import io.epochstore.core.segment.CommittedState;
+import io.epochstore.core.segment.LiveChunk;
+import io.epochstore.core.segment.Rejections;
+import io.epochstore.core.segment.Snapshot;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** Locates committed segment bytes in chunks, in memory or in an inherited log, and opens readers. Thread-safe. */
-public final class SegmentSource implements ReadSource {
-
+/** Locates committed segment bytes in chunks, in memory or in an inherited log. Thread-safe. */
+final class SegmentSource implements ReadSource {
     private final EpochContext context;
     private final CommittedState state;
-    private final ReadResources resources;
-    private final AtomicLong deliveredBytes;
     private final ExtentResolver extentResolver;
     private final LogReader logReader;
 
-    /** Creates a source that counts the bytes passed to readers and subscribers in {@code deliveredBytes}. */
-    public SegmentSource(
-            EpochContext context, CommittedState state, ReadResources resources, AtomicLong deliveredBytes) {
+    SegmentSource(EpochContext context, CommittedState state) {
         this.context = context;
         this.state = state;
-        this.resources = resources;
-        this.deliveredBytes = deliveredBytes;
         this.extentResolver = new ExtentResolver(new ChunkReader(context.store(), context.getScheduler()));
         this.logReader = new LogReader(context.store());
-    }
-
-    SegmentReader openReader(long segmentId, long startOffset, long endOffset) {
-        return new SegmentReader(this, segmentId, startOffset, endOffset, context.getScheduler(), resources);
-    }
-
-    void recordDelivery(ByteBuf bytes) {
-        deliveredBytes.addAndGet(bytes.readableBytes());
     }
 
     @Override

@@ -1,9 +1,10 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.query;
 
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.read.SegmentReader;
+import io.epochstore.core.read.SegmentReaders;
 import io.epochstore.runtime.Futures;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
@@ -14,19 +15,19 @@ import org.jspecify.annotations.Nullable;
 /** A range read whose first fetch starts at once, so that it overlaps the ownership confirmation. */
 final class PrefetchedRangeRead implements RangeRead {
     private final EpochContext context;
-    private final SegmentSource source;
+    private final SegmentReaders readers;
     private final SegmentInfo info;
     private final long endOffset;
     private final SegmentReader reader;
     private @Nullable CompletableFuture<Optional<ByteBuf>> firstFetch;
 
     PrefetchedRangeRead(
-            EpochContext context, SegmentSource source, SegmentInfo info, long startOffset, long endOffset) {
+            EpochContext context, SegmentReaders readers, SegmentInfo info, long startOffset, long endOffset) {
         this.context = context;
-        this.source = source;
+        this.readers = readers;
         this.info = info;
         this.endOffset = endOffset;
-        this.reader = source.openReader(info.segmentId(), startOffset, endOffset);
+        this.reader = readers.openReader(info.segmentId(), startOffset, endOffset);
         this.firstFetch = reader.readNext();
     }
 
@@ -44,7 +45,7 @@ final class PrefetchedRangeRead implements RangeRead {
     public CompletableFuture<Optional<ByteBuf>> readNext() {
         return context.translateFailures(Objects.requireNonNullElseGet(takeFirstFetch(), reader::readNext)
                 .thenApply(bytes -> {
-                    bytes.ifPresent(source::recordDelivery);
+                    bytes.ifPresent(readers::recordDelivery);
                     return bytes;
                 }));
     }

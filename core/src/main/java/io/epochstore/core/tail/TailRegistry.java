@@ -1,4 +1,4 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.tail;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,8 +13,13 @@ import io.epochstore.core.epoch.OwnershipConfirmer;
 import io.epochstore.core.log.LogChunk;
 import io.epochstore.core.log.LogOperation;
 import io.epochstore.core.log.SegmentOperations;
-import io.epochstore.core.segment.TailSubscription.CatchUp;
-import io.epochstore.core.segment.TailSubscription.State;
+import io.epochstore.core.read.SegmentReaders;
+import io.epochstore.core.segment.CommittedState;
+import io.epochstore.core.segment.LiveChunk;
+import io.epochstore.core.segment.Rejections;
+import io.epochstore.core.segment.SegmentState;
+import io.epochstore.core.tail.TailSubscription.CatchUp;
+import io.epochstore.core.tail.TailSubscription.State;
 import io.epochstore.runtime.Futures;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
@@ -42,7 +47,7 @@ public final class TailRegistry {
     private final EpochContext context;
     private final CommittedState state;
     private final OwnershipConfirmer confirmer;
-    private final SegmentSource source;
+    private final SegmentReaders readers;
     private final Map<Long, Set<TailSubscription>> subscriptionsBySegment = new LinkedHashMap<>();
     private final Set<TailSubscription> awaitingStep = new LinkedHashSet<>();
     private final Set<TailSubscriber> withPendingEvents = new LinkedHashSet<>();
@@ -50,11 +55,11 @@ public final class TailRegistry {
     private long commitCount;
 
     public TailRegistry(
-            EpochContext context, CommittedState state, OwnershipConfirmer confirmer, SegmentSource source) {
+            EpochContext context, CommittedState state, OwnershipConfirmer confirmer, SegmentReaders readers) {
         this.context = context;
         this.state = state;
         this.confirmer = confirmer;
-        this.source = source;
+        this.readers = readers;
     }
 
     public void subscribe(TailSubscriber subscriber, long subscriptionId, long segmentId, long offset) {
@@ -197,7 +202,7 @@ public final class TailRegistry {
                 target -> subscription.catchUp = new CatchUp(
                         target,
                         includedCommitCount,
-                        source.openReader(segmentId, offset, target.length()),
+                        readers.openReader(segmentId, offset, target.length()),
                         new OneShotTimer(context.executor(), subscription::closeCatchUp)),
                 _ -> {});
     }
@@ -274,7 +279,7 @@ public final class TailRegistry {
     }
 
     private void deliverBytes(TailSubscription subscription, ByteBuf bytes) {
-        source.recordDelivery(bytes);
+        readers.recordDelivery(bytes);
         addEvent(subscription, new TailEvent.Data(subscription.id, subscription.nextOffset, bytes));
         subscription.nextOffset += bytes.readableBytes();
     }

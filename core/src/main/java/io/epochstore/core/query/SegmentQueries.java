@@ -1,4 +1,4 @@
-package io.epochstore.core.segment;
+package io.epochstore.core.query;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +11,11 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.epoch.OwnershipConfirmer;
 import io.epochstore.core.metadata.SegmentRow;
+import io.epochstore.core.read.SegmentReaders;
+import io.epochstore.core.segment.CommittedState;
+import io.epochstore.core.segment.Rejections;
+import io.epochstore.core.segment.SegmentState;
+import io.epochstore.core.segment.Snapshot;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
@@ -38,14 +43,14 @@ public final class SegmentQueries {
     private final EpochContext context;
     private final CommittedState state;
     private final OwnershipConfirmer confirmer;
-    private final SegmentSource source;
+    private final SegmentReaders readers;
 
     public SegmentQueries(
-            EpochContext context, CommittedState state, OwnershipConfirmer confirmer, SegmentSource source) {
+            EpochContext context, CommittedState state, OwnershipConfirmer confirmer, SegmentReaders readers) {
         this.context = context;
         this.state = state;
         this.confirmer = confirmer;
-        this.source = source;
+        this.readers = readers;
     }
 
     public SegmentInfo getSegmentInfo(long segmentId, NameScope scope) {
@@ -119,7 +124,7 @@ public final class SegmentQueries {
                     SegmentState segment = snapshot.requireSegment(segmentId, scope);
                     Rejections.checkReadable(segment, offset);
                     long endOffset = offset + Math.min(maxLength, segment.getLength() - offset);
-                    return new PrefetchedRangeRead(context, source, segment.toInfo(), offset, endOffset);
+                    return new PrefetchedRangeRead(context, readers, segment.toInfo(), offset, endOffset);
                 },
                 RangeRead::close);
     }
