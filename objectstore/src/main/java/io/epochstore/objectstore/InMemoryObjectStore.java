@@ -7,9 +7,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ public final class InMemoryObjectStore implements ObjectStore {
     private static final int PAGE_SIZE = 50;
 
     private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+    private final Map<String, Long> creationTimesMillis = new ConcurrentHashMap<>();
     private final LongSupplier timeMillis;
 
     /** Creates a store that follows the system clock. */
@@ -46,7 +49,11 @@ public final class InMemoryObjectStore implements ObjectStore {
                                 == Hashing.crc32c().hashBytes(bytes).asInt(),
                 "content of %s does not have its stated CRC32C",
                 key);
-        return objects.putIfAbsent(key, bytes) == null ? CreateResult.CREATED : CreateResult.ALREADY_EXISTS;
+        if (objects.putIfAbsent(key, bytes) != null) {
+            return CreateResult.ALREADY_EXISTS;
+        }
+        creationTimesMillis.put(key, timeMillis.getAsLong());
+        return CreateResult.CREATED;
     }
 
     @Override
@@ -54,7 +61,10 @@ public final class InMemoryObjectStore implements ObjectStore {
         return Optional.ofNullable(objects.get(key)).map(bytes -> {
             int startOffset = (int) range.getStartOffset(bytes.length);
             int endOffset = (int) range.getEndOffset(bytes.length);
-            return new ObjectContent(Unpooled.copiedBuffer(bytes, startOffset, endOffset - startOffset), bytes.length);
+            return new ObjectContent(
+                    Unpooled.copiedBuffer(bytes, startOffset, endOffset - startOffset),
+                    bytes.length,
+                    creationTimesMillis.getOrDefault(key, 0L));
         });
     }
 
@@ -62,6 +72,7 @@ public final class InMemoryObjectStore implements ObjectStore {
     public DeleteResult delete(List<String> keys) {
         checkArgument(keys.size() <= MAX_DELETE_KEYS, "cannot delete %s keys in one request", keys.size());
         keys.forEach(objects::remove);
+        keys.forEach(creationTimesMillis::remove);
         return new DeleteResult(keys, List.of());
     }
 

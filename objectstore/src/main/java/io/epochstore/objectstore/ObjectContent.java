@@ -8,8 +8,9 @@ import io.netty.buffer.ByteBufUtil;
  *
  * @param bytes the requested range
  * @param objectSize the size of the whole object
+ * @param creationTimeMillis the store's time when it created the object, rounded down by up to a second; 0 if unknown
  */
-public record ObjectContent(ByteBuf bytes, long objectSize) implements AutoCloseable {
+public record ObjectContent(ByteBuf bytes, long objectSize, long creationTimeMillis) implements AutoCloseable {
     /** Returns a heap copy of {@code bytes}. */
     public byte[] toByteArray() {
         return ByteBufUtil.getBytes(bytes);

@@ -19,6 +19,9 @@ public interface ObjectStore {
     /** The most keys that one {@link #delete} call accepts. */
     int MAX_DELETE_KEYS = 1000;
 
+    /** The store rounds the times that it reports down to a multiple of this. */
+    long TIME_RESOLUTION_MILLIS = 1000;
+
     /**
      * Creates {@code key} with the readable bytes of {@code content}, unless the key exists.
      *
@@ -60,7 +63,8 @@ public interface ObjectStore {
 
     /**
      * Returns a lower bound on the store's wall clock, usually within one second of it, or empty before the first
-     * response. Makes no request and does not block.
+     * response. It is early by any time that this machine was suspended since the last response. Makes no request and
+     * does not block.
      */
     OptionalLong estimateTimeMillis();
 

@@ -82,10 +82,17 @@ public final class StripedObjectStore implements ObjectStore {
                 page.objects(), nextIndex == buckets.size() ? null : new Cursor(nextIndex, page.nextCursor()).format());
     }
 
-    /** Returns the first bucket's clock, so that every node follows the same one. */
+    /** Returns the latest estimate, since after a suspension only a bucket that has responded again has a current one. */
     @Override
     public OptionalLong estimateTimeMillis() {
-        return buckets.getFirst().estimateTimeMillis();
+        OptionalLong latestMillis = OptionalLong.empty();
+        for (ObjectStore bucket : buckets) {
+            OptionalLong timeMillis = bucket.estimateTimeMillis();
+            if (timeMillis.orElse(Long.MIN_VALUE) > latestMillis.orElse(Long.MIN_VALUE)) {
+                latestMillis = timeMillis;
+            }
+        }
+        return latestMillis;
     }
 
     private static DeleteResult deleteFromBucket(ObjectStore bucket, List<String> keys) {

@@ -222,7 +222,7 @@ final class TestCluster implements AutoCloseable {
                 throw new ObjectStoreException(ObjectStoreException.Kind.REJECTED, "access to " + key + " is denied");
             }
             return corruptKeys.contains(key)
-                    ? Optional.of(new ObjectContent(Unpooled.wrappedBuffer(new byte[64]), 64))
+                    ? Optional.of(new ObjectContent(Unpooled.wrappedBuffer(new byte[64]), 64, 0))
                     : connectToStore().read(key, range);
         }
 

@@ -11,6 +11,7 @@ import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
+import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * A store that the processes of a {@link Simulation} share, with random latency and injectable faults.
  *
  * <p>A request executes at a random instant between its call and its response, whether or not its sender still runs.
+ * A client extrapolates the store's time from its last response by its monotonic clock, so its estimate is early after a
+ * suspension. A step of the store's clock reaches all estimates at once.
  */
 public final class SimulatedObjectStore {
     private static final double MEDIAN_LATENCY_NANOS = 27e6;
@@ -63,7 +67,7 @@ public final class SimulatedObjectStore {
 
     /** Returns a single-attempt client for the tasks of the process that {@code environment} belongs to. */
     public ObjectStore connect(String clientName, Environment environment, ByteBufAllocator allocator) {
-        return new Client(clientName, environment.scheduler(), allocator);
+        return new Client(clientName, environment, allocator);
     }
 
     /** Returns the same objects without latency, faults or observers. */
@@ -165,12 +169,18 @@ public final class SimulatedObjectStore {
     private final class Client implements ObjectStore {
         private final String name;
         private final Scheduler scheduler;
+        private final Clock clock;
         private final ByteBufAllocator allocator;
 
-        Client(String name, Scheduler scheduler, ByteBufAllocator allocator) {
+        /** The value of {@link #readClockOffsetNanos} at the start of the latest request that got a response. */
+        private long confirmedOffsetNanos;
+
+        Client(String name, Environment environment, ByteBufAllocator allocator) {
             this.name = name;
-            this.scheduler = scheduler;
+            this.scheduler = environment.scheduler();
+            this.clock = environment.clock();
             this.allocator = allocator;
+            this.confirmedOffsetNanos = readClockOffsetNanos();
         }
 
         @Override
@@ -213,18 +223,27 @@ public final class SimulatedObjectStore {
 
         @Override
         public OptionalLong estimateTimeMillis() {
-            return backingStore.estimateTimeMillis();
+            long lagMillis = TimeUnit.NANOSECONDS.toMillis(readClockOffsetNanos() - confirmedOffsetNanos);
+            return OptionalLong.of(backingStore.estimateTimeMillis().orElseThrow() - lagMillis);
+        }
+
+        /** Returns the true time less the monotonic clock, which only a suspension changes. */
+        private long readClockOffsetNanos() {
+            return simulation.getElapsedTime().toNanos() - clock.nanoTime();
         }
 
         private <T> T call(Operation operation, List<String> keys, Function<StoreFault, T> effect) {
-            return scheduler.await(new Exchange<>(new StoreRequest(name, operation, keys), effect).send());
+            long offsetNanos = readClockOffsetNanos();
+            T result = scheduler.await(new Exchange<>(new StoreRequest(name, operation, keys), effect).send());
+            confirmedOffsetNanos = Math.max(confirmedOffsetNanos, offsetNanos);
+            return result;
         }
 
         private ObjectContent copyContent(ObjectContent content) {
             try (content) {
                 ByteBuf bytes =
                         allocator.buffer(content.bytes().readableBytes()).writeBytes(content.bytes());
-                return new ObjectContent(bytes, content.objectSize());
+                return new ObjectContent(bytes, content.objectSize(), content.creationTimeMillis());
             }
         }
 

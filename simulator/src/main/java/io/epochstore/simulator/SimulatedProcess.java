@@ -30,6 +30,8 @@ public final class SimulatedProcess {
     private final List<Step> deferredSteps = new ArrayList<>();
     private @Nullable Coroutine runningTask;
     private Duration clockSkew = Duration.ZERO;
+    private Duration suspendedTime = Duration.ZERO;
+    private @Nullable Duration suspensionStart;
     private boolean paused;
     private boolean killed;
 
@@ -53,8 +55,22 @@ public final class SimulatedProcess {
         paused = true;
     }
 
-    /** Ends a pause. */
+    /** Like {@link #pause}, but for the whole machine: both clocks resume where they stood, which adds to the skew. */
+    public void suspend() {
+        pause();
+        if (suspensionStart == null) {
+            suspensionStart = simulation.getElapsedTime();
+        }
+    }
+
+    /** Ends a pause or a suspension. */
     public void resume() {
+        if (suspensionStart != null) {
+            Duration suspension = simulation.getElapsedTime().minus(suspensionStart);
+            suspendedTime = suspendedTime.plus(suspension);
+            clockSkew = clockSkew.minus(suspension);
+            suspensionStart = null;
+        }
         paused = false;
         deferredSteps.forEach(step -> simulation.schedule(Duration.ZERO, step));
         deferredSteps.clear();
@@ -69,6 +85,10 @@ public final class SimulatedProcess {
 
     public boolean isPaused() {
         return paused;
+    }
+
+    public boolean isSuspended() {
+        return suspensionStart != null;
     }
 
     public boolean isKilled() {
@@ -87,8 +107,13 @@ public final class SimulatedProcess {
                 .collect(Collectors.joining());
     }
 
+    /** Returns the time that the monotonic clock, and with it every timer, has counted. */
+    private Duration getUptime() {
+        return simulation.getElapsedTime().minus(suspendedTime);
+    }
+
     private Cancellable scheduleStep(Duration delay, Runnable action) {
-        var step = new Step(action);
+        var step = new Step(action, delay.isPositive() ? getUptime().plus(delay) : Duration.ZERO);
         Cancellable event = simulation.schedule(delay, step);
         return () -> {
             step.cancelled = true;
@@ -105,13 +130,15 @@ public final class SimulatedProcess {
         }
     }
 
-    /** An event that respects this process's pause and death. */
+    /** An event that respects this process's pause, suspension and death. */
     private final class Step implements Runnable {
         private final Runnable action;
+        private final Duration minUptime;
         private boolean cancelled;
 
-        Step(Runnable action) {
+        Step(Runnable action, Duration minUptime) {
             this.action = action;
+            this.minUptime = minUptime;
         }
 
         @Override
@@ -121,6 +148,8 @@ public final class SimulatedProcess {
             }
             if (paused) {
                 deferredSteps.add(this);
+            } else if (getUptime().compareTo(minUptime) < 0) {
+                simulation.schedule(minUptime.minus(getUptime()), this);
             } else {
                 action.run();
             }
@@ -130,7 +159,7 @@ public final class SimulatedProcess {
     private final class ProcessClock implements Clock {
         @Override
         public long nanoTime() {
-            return nanoTimeOrigin + simulation.getElapsedTime().toNanos();
+            return nanoTimeOrigin + getUptime().toNanos();
         }
 
         @Override

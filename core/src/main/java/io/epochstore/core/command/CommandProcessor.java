@@ -23,7 +23,6 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -62,7 +61,7 @@ public final class CommandProcessor {
     private boolean processingScheduled;
     private long nextSerial = 1;
     private int runningLoadCount;
-    private boolean suspended;
+
     private boolean stopped;
 
     public CommandProcessor(
@@ -89,28 +88,6 @@ public final class CommandProcessor {
     /** Returns the lowest uncommitted log slot. Thread-safe. */
     public long getCommittedOffset() {
         return log.getCommittedOffset();
-    }
-
-    /**
-     * Applies no command until the blocking {@code recordStartTime} has returned in a task. Its argument is above every
-     * commit time of earlier epochs, and at most every commit time of this one. Call it before the first command.
-     */
-    public void suspendUntilRecorded(LongConsumer recordStartTime, Runnable onResumed) {
-        checkState(nextSerial == 1, "epoch %s already has %s commands", context.epoch(), nextSerial - 1);
-        suspended = true;
-        context.startTask(
-                "record-start-time",
-                () -> {
-                    long startMillis = state.read(Snapshot::loadCounters).lastCommitTimeMillis() + 1;
-                    recordStartTime.accept(startMillis);
-                    return startMillis;
-                },
-                startMillis -> {
-                    log.advanceCommitTime(startMillis);
-                    suspended = false;
-                    onResumed.run();
-                    processQueue();
-                });
     }
 
     /** Takes over an admitted command. */
@@ -185,7 +162,7 @@ public final class CommandProcessor {
 
     private void applyLoadedCommands() {
         long endSerial = blockedSerials.isEmpty() ? nextSerial : blockedSerials.first();
-        for (long serial = nextSerial - queue.size(); !suspended && serial < endSerial && log.hasRoom(); serial++) {
+        for (long serial = nextSerial - queue.size(); serial < endSerial && log.hasRoom(); serial++) {
             Command<?> command = queue.removeFirst();
             log.beginRequest(command, serial);
             command.execute(machine, serial);

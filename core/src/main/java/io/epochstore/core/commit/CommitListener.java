@@ -9,4 +9,7 @@ public interface CommitListener {
 
     /** Reports that writes are blocked until a checkpoint shortens the live log. */
     void onLiveLogFull();
+
+    /** Reports that writes are blocked until the {@link CommitClock} has an open suspect interval. */
+    void onClockSuspect();
 }

@@ -49,7 +49,6 @@ public final class GroupCommit implements LogWriter.Listener {
     private LogBatch openBatch = new LogBatch();
     private Group open = new Group();
 
-    private long commitTimeMillis;
     private long appliedSerial;
 
     private @Nullable CompletableFuture<Void> drained;
@@ -117,8 +116,7 @@ public final class GroupCommit implements LogWriter.Listener {
 
     /** Keeps commit times from decreasing, across epochs too, so that a lookup by time can use binary search. */
     public void advanceCommitTime(long timeMillis) {
-        commitTimeMillis = Math.max(commitTimeMillis, timeMillis);
-        commitClock.raiseAnchor(timeMillis);
+        commitClock.advanceTo(timeMillis);
     }
 
     public void addOperation(LogOperation operation, int chargeBytes) {
@@ -187,7 +185,7 @@ public final class GroupCommit implements LogWriter.Listener {
         if (isLiveLogFull()) {
             listener.onLiveLogFull();
         } else {
-            writeOpenChunk();
+            commitClock.tryAssignTimeMillis().ifPresentOrElse(this::writeOpenChunk, listener::onClockSuspect);
         }
     }
 
@@ -200,11 +198,10 @@ public final class GroupCommit implements LogWriter.Listener {
         return chunkCount >= settings.maxLiveLogChunks() || (chunkCount > 0 && sizeBytes > settings.maxLiveLogBytes());
     }
 
-    private void writeOpenChunk() {
+    private void writeOpenChunk(long commitTimeMillis) {
         timer.cancel();
         pacer.recordWrite(open.payloadBytes);
         open.writeNanos = context.environment().clock().nanoTime();
-        commitTimeMillis = Math.max(commitTimeMillis, commitClock.readTimeMillis());
         writer.write(openBatch, commitTimeMillis);
         inFlight.addLast(takeOpenGroup());
         inFlight.getLast().requests.forEach(PendingRequest::releasePayloads);
@@ -224,7 +221,7 @@ public final class GroupCommit implements LogWriter.Listener {
         pacer.recordLatency(latencyNanos);
         long requestBytes = (long) content.header().getAppendCount()
                 * (MemoryAccount.OPERATION_BYTES - MemoryAccount.COMMITTED_APPEND_BYTES);
-        var chunk = new LiveChunk(content, group.chargedBytes - requestBytes);
+        var chunk = new LiveChunk(content, group.chargedBytes - requestBytes, commitClock.readStoreTimeMillis());
         committedOffset = writer.getCommittedOffset();
         state.appendChunk(chunk);
         account.release(requestBytes);

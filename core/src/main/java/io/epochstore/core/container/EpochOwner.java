@@ -68,7 +68,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 context.store().objects(),
                 context.environment().clock(),
                 config.gc().maxClockSkew());
-        var nameVersions = new NameVersions(recovered.logStart(), recovered.liveLog());
+        var nameVersions = new NameVersions(recovered.logStart(), recovered.getLogHeaders());
         commands = new CommandProcessor(
                 context,
                 config.commit(),
@@ -97,7 +97,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         checkpointer.inheritChunks(state.getSnapshot().log());
         publisher.publishNow();
         state.getSnapshot().log().forEach(background::onCommitted);
-        suspectIntervals.start(commands);
+        suspectIntervals.start();
         background.start();
     }
 
@@ -147,7 +147,6 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     public void onCommitted(LiveChunk chunk, long latencyNanos) {
         readAheadThrottle.recordCommitLatency(latencyNanos);
         tails.onCommitted(chunk);
-        suspectIntervals.checkCommitTime(chunk.getHeader().commitTimeMillis());
         background.onCommitted(chunk);
         load.recordCommit(chunk.getHeader());
         checkpointer.addChunk(chunk);
@@ -158,6 +157,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     @Override
     public void onLiveLogFull() {
         checkpointer.requestCheckpoint();
+    }
+
+    @Override
+    public void onClockSuspect() {
+        suspectIntervals.openInterval(commands::processQueue);
     }
 
     @Override

@@ -141,7 +141,7 @@ final class ContainerInspector {
                 state.journal(),
                 new MetadataView(
                         store.containerId(), tables.openView(state.journal().tables())),
-                state.liveLog());
+                state.getLogHeaders());
     }
 
     boolean isLiveTable(String key) {

@@ -17,6 +17,7 @@ import io.epochstore.core.log.LogChunk;
 import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogOperation;
 import io.epochstore.core.log.LogReader;
+import io.epochstore.core.log.StoredLogHeader;
 import io.epochstore.core.metadata.DecodedRow;
 import io.epochstore.core.table.TableChunkDecoder;
 import io.epochstore.core.takeover.EpochRecord;
@@ -68,7 +69,9 @@ public final class ObjectDecoder {
                         JournalRecord.readSlot(store, slot),
                         written -> new JournalContent(written.committedOffset(), written.content()));
             case LogKey slot ->
-                describeSlot(new LogReader(store).readSlot(slot), written -> describeLog(written.content()));
+                describeSlot(
+                        new LogReader(store).readSlot(slot),
+                        written -> describeLog(written.content().header()));
             case TableKey table ->
                 objects.readBytes(key.format(), ByteRange.all()).map(bytes -> decodeTable(table, bytes));
             case PackKey _, SegmentChunkKey _ -> readIfPresent(() -> new ChunkContent(chunks.readFooter(key)));
@@ -83,8 +86,8 @@ public final class ObjectDecoder {
     public void verifyPayload(ChunkKey key) {
         if (key instanceof LogKey slot) {
             var log = new LogReader(getStore(key));
-            if (log.readSlot(slot) instanceof Slot.Written<LogHeader> written) {
-                log.readChunk(written.content()).ifPresent(LogChunk::close);
+            if (log.readSlot(slot) instanceof Slot.Written<StoredLogHeader> written) {
+                log.readChunk(written.content().header()).ifPresent(LogChunk::close);
             }
         } else if (key instanceof PackKey || key instanceof SegmentChunkKey) {
             var _ = readIfPresent(() -> chunks.verifyPayloads(key, chunks.readFooter(key)));

@@ -1,6 +1,8 @@
 package io.epochstore.core.gc;
 
 import io.epochstore.core.checkpoint.MaintenanceContext;
+import io.epochstore.core.segment.LiveChunk;
+import io.epochstore.objectstore.ObjectStore;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,8 +13,9 @@ import org.slf4j.LoggerFactory;
 final class ExpiryClock {
     private static final Logger LOGGER = LoggerFactory.getLogger(ExpiryClock.class);
 
-    /** Commit times derive from the store's Date header, which is rounded down to a second, so they can be this early. */
-    private static final long COMMIT_TIME_ERROR_MILLIS = 2000;
+    /** How early a commit time outside all suspect intervals can be. */
+    private static final long COMMIT_TIME_ERROR_MILLIS =
+            LiveChunk.COMMIT_TIME_TOLERANCE_MILLIS + ObjectStore.TIME_RESOLUTION_MILLIS;
 
     private final MaintenanceContext context;
     private final Duration maxSkew;

@@ -28,7 +28,7 @@ public final class LogReader {
     }
 
     /** Reads a slot without its payloads. */
-    public Slot<LogHeader> readSlot(LogKey key) {
+    public Slot<StoredLogHeader> readSlot(LogKey key) {
         return readSlot(key, HEADER_READ_BYTES);
     }
 
@@ -58,7 +58,7 @@ public final class LogReader {
                 .map(bytes -> bytes.slice(segment.getPosition(offset) - startPosition, length));
     }
 
-    private Slot<LogHeader> readSlot(LogKey key, int readBytes) {
+    private Slot<StoredLogHeader> readSlot(LogKey key, int readBytes) {
         Optional<ObjectContent> response = store.objects().read(key.format(), ByteRange.of(0, readBytes));
         if (response.isEmpty()) {
             return new Slot.Absent<>();
@@ -69,11 +69,10 @@ public final class LogReader {
             if (envelopeBytes > readBytes && envelopeBytes <= content.objectSize()) {
                 return readSlot(key, envelopeBytes);
             }
-            Slot<LogHeader> slot = LogCodec.decode(store.clusterId(), key, prefix);
-            if (slot instanceof Slot.Written<LogHeader> written) {
-                verifySize(written.content(), content);
-            }
-            return slot;
+            return LogCodec.decode(store.clusterId(), key, prefix).map(header -> {
+                verifySize(header, content);
+                return new StoredLogHeader(header, content.creationTimeMillis());
+            });
         }
     }
 

@@ -44,10 +44,17 @@ public final class MetadataBatch extends MetadataView {
 
     /** Records that all commits of the open suspect interval really happened at or before {@code endMillis}. */
     public void closeSuspectInterval(long endMillis) {
-        // Taking the lowest start keeps starts in key order even if an earlier interval has a later end.
-        long startMillis = findSuspectStartMillis(endMillis).orElseThrow();
-        changes.put(RowCodec.encodeNumber(encodeSuspectIntervalKey(endMillis), startMillis));
+        addSuspectInterval(findSuspectStartMillis(OPEN_END_MILLIS).orElseThrow(), endMillis);
         changes.delete(encodeSuspectIntervalKey(OPEN_END_MILLIS));
+    }
+
+    /** Records that commits with times from {@code startMillis} on may really have happened as late as {@code endMillis}. */
+    public void addSuspectInterval(long startMillis, long endMillis) {
+        // Starts must not decrease in key order: drop the intervals inside this one, and start no later than the next.
+        findSuspectEndsWithin(startMillis, endMillis).forEach(end -> changes.delete(encodeSuspectIntervalKey(end)));
+        long minStartMillis =
+                Math.min(startMillis, findSuspectStartMillis(endMillis).orElse(startMillis));
+        changes.put(RowCodec.encodeNumber(encodeSuspectIntervalKey(endMillis), minStartMillis));
     }
 
     public void putAuditState(byte[] state) {

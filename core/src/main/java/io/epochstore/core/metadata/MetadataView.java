@@ -73,6 +73,16 @@ public sealed class MetadataView permits MetadataBatch {
                 .findFirst();
     }
 
+    /** Returns the ends of the suspect intervals that start after {@code startMillis} and end by {@code endMillis}. */
+    List<Long> findSuspectEndsWithin(long startMillis, long endMillis) {
+        return rows.scan(
+                        encodeSuspectIntervalKey(startMillis),
+                        Table.COUNTERS.getEnd(Counter.SUSPECT_INTERVAL_CODE, endMillis))
+                .filter(row -> codec.decodeNumber(row) > startMillis)
+                .map(row -> codec.decodeKeyField(row.getKey(), 1))
+                .toList();
+    }
+
     static byte[] encodeSuspectIntervalKey(long endMillis) {
         return Table.COUNTERS.encodeKey(Counter.SUSPECT_INTERVAL_CODE, endMillis);
     }

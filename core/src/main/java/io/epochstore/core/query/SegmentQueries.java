@@ -108,7 +108,7 @@ public final class SegmentQueries {
             return snapshot.tables()
                     .findOffsetByTime(segmentId, startOffset, minCommitMillis)
                     .orElseGet(() -> snapshot.findSections(segmentId).stream()
-                            .filter(section -> section.getCommitTimeMillis() >= minCommitMillis
+                            .filter(section -> section.chunk().getEffectiveCommitTimeMillis() >= minCommitMillis
                                     && section.operations().getEndOffset() > startOffset)
                             .mapToLong(section ->
                                     Math.max(startOffset, section.operations().startOffset()))

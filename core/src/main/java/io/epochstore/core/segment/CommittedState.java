@@ -2,7 +2,7 @@ package io.epochstore.core.segment;
 
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.layout.LogKey;
-import io.epochstore.core.log.LogHeader;
+import io.epochstore.core.log.StoredLogHeader;
 import io.epochstore.core.metadata.MetadataView;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class CommittedState implements AutoCloseable {
     private long logBytes;
 
     public CommittedState(
-            EpochContext context, MemoryAccount account, MetadataView tables, List<LogHeader> inheritedLog) {
+            EpochContext context, MemoryAccount account, MetadataView tables, List<StoredLogHeader> inheritedLog) {
         this.context = context;
         this.account = account;
         this.snapshot =

@@ -3,25 +3,37 @@ package io.epochstore.core.segment;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.log.LogChunk;
 import io.epochstore.core.log.LogHeader;
+import io.epochstore.core.log.StoredLogHeader;
+import io.epochstore.objectstore.ObjectStore;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A committed log chunk that no published checkpoint covers. An inherited or uploaded chunk has no bytes in memory. Thread-safe. */
 public final class LiveChunk {
+    /** How far a commit time may precede the store's time at the commit before it counts as early. */
+    public static final long COMMIT_TIME_TOLERANCE_MILLIS = 2000;
+
     private final LogHeader header;
+    private final long storeTimeMillis;
     // Guarded by this.
     private long chargedBytes;
     private @Nullable LogChunk content;
 
     /** Creates an inherited chunk. */
-    LiveChunk(LogHeader header) {
-        this.header = header;
+    LiveChunk(StoredLogHeader stored) {
+        this.header = stored.header();
+        this.storeTimeMillis = stored.creationTimeMillis();
     }
 
-    /** Takes ownership of {@code content}. */
-    public LiveChunk(LogChunk content, long chargedBytes) {
+    /**
+     * Takes ownership of {@code content}.
+     *
+     * @param storeTimeMillis the store's time, estimated after the response that confirmed the chunk
+     */
+    public LiveChunk(LogChunk content, long chargedBytes, long storeTimeMillis) {
         this.header = content.header();
+        this.storeTimeMillis = storeTimeMillis;
         this.chargedBytes = chargedBytes;
         this.content = content;
     }
@@ -41,6 +53,16 @@ public final class LiveChunk {
 
     public LogHeader getHeader() {
         return header;
+    }
+
+    /**
+     * Returns the header's commit time, unless the store's clock shows it to be early: the writer's clocks stood still
+     * while its machine was suspended, or its PUT was delayed. It then returns an upper bound on the chunk's creation time.
+     */
+    public long getEffectiveCommitTimeMillis() {
+        return storeTimeMillis - header.commitTimeMillis() > COMMIT_TIME_TOLERANCE_MILLIS
+                ? storeTimeMillis + ObjectStore.TIME_RESOLUTION_MILLIS
+                : header.commitTimeMillis();
     }
 
     /** Returns what the chunk holds of the append budget. */

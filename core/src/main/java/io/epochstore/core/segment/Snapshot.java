@@ -3,6 +3,7 @@ package io.epochstore.core.segment;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.layout.Format;
@@ -181,7 +182,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         return new Counters(nextSerial, lastCommitTimeMillis);
     }
 
-    /** Puts the segment, name, writer, pending mark and counter rows that the log changes into {@code batch}. */
+    /** Puts the segment, name, writer, pending mark, counter and suspect interval rows that the log changes into {@code batch}. */
     public void writeChangedRows(MetadataBatch batch) {
         Set<Long> segmentIds = new LinkedHashSet<>();
         log.forEach(chunk -> chunk.getHeader().segments().forEach(section -> segmentIds.add(section.segmentId())));
@@ -210,5 +211,16 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         Counters counters = loadCounters();
         batch.putCounter(Counter.NEXT_SERIAL, counters.nextSerial());
         batch.putCounter(Counter.LAST_COMMIT_TIME, counters.lastCommitTimeMillis());
+        writeSuspectInterval(batch);
+    }
+
+    /** Covers all early commit times with one interval, so that no table holds such a time without it. */
+    private void writeSuspectInterval(MetadataBatch batch) {
+        log.stream()
+                .map(chunk ->
+                        Range.closedOpen(chunk.getHeader().commitTimeMillis(), chunk.getEffectiveCommitTimeMillis()))
+                .filter(interval -> !interval.isEmpty())
+                .reduce(Range::span)
+                .ifPresent(interval -> batch.addSuspectInterval(interval.lowerEndpoint(), interval.upperEndpoint()));
     }
 }

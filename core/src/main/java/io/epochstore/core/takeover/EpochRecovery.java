@@ -11,8 +11,8 @@ import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.Slot;
-import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogReader;
+import io.epochstore.core.log.StoredLogHeader;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.util.List;
@@ -32,9 +32,9 @@ final class EpochRecovery {
     private final Scheduler scheduler;
     private final JournalState firstSnapshot;
     private final SlotScanner<JournalRecord> journal;
-    private final SlotScanner<LogHeader> log;
+    private final SlotScanner<StoredLogHeader> log;
     /** Concurrent, because the task that fills it outlives a log scan that fails. Never iterated. */
-    private final Map<LogKey, LogHeader> inheritedHeaders = new ConcurrentHashMap<>();
+    private final Map<LogKey, StoredLogHeader> inheritedHeaders = new ConcurrentHashMap<>();
 
     EpochRecovery(ContainerStore store, Scheduler scheduler, EpochRecord epochRecord) {
         this.store = store;
@@ -149,25 +149,25 @@ final class EpochRecovery {
         List<LogKey> keys = streamInheritedKeys(state)
                 .filter(key -> !inheritedHeaders.containsKey(key))
                 .toList();
-        for (Slot<LogHeader> slot :
+        for (Slot<StoredLogHeader> slot :
                 Parallel.map(scheduler, "slot-read", Probes.MAX_CONCURRENCY, keys, new LogReader(store)::readSlot)) {
             // The owner may have collected a chunk since this version; buildState requires only those still live.
-            if (slot instanceof Slot.Written<LogHeader> written) {
-                inheritedHeaders.put(written.content().key(), written.content());
+            if (slot instanceof Slot.Written<StoredLogHeader> written) {
+                inheritedHeaders.put(written.content().header().key(), written.content());
             }
         }
     }
 
     private RecoveredState buildState(JournalState state) {
-        Stream<LogHeader> inherited = streamInheritedKeys(state).map(this::requireInheritedHeader);
+        Stream<StoredLogHeader> inherited = streamInheritedKeys(state).map(this::requireInheritedHeader);
         return new RecoveredState(
                 state,
                 Stream.concat(inherited, log.getCommittedContents().values().stream())
                         .toList());
     }
 
-    private LogHeader requireInheritedHeader(LogKey key) {
-        LogHeader header = inheritedHeaders.get(key);
+    private StoredLogHeader requireInheritedHeader(LogKey key) {
+        StoredLogHeader header = inheritedHeaders.get(key);
         if (header == null) {
             throw CorruptObjectException.forMissingObject(
                     key, "the journal of epoch " + getEpoch() + " lists it as live");

@@ -3,6 +3,7 @@ package io.epochstore.core.takeover;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.log.LogHeader;
+import io.epochstore.core.log.StoredLogHeader;
 import java.util.List;
 
 /**
@@ -11,17 +12,21 @@ import java.util.List;
  * @param liveLog the headers of all committed live log chunks, in commit order
  * @param logStart a slot from which on every commit is in {@code liveLog}
  */
-public record RecoveredState(JournalState journal, List<LogHeader> liveLog, LogKey logStart) {
+public record RecoveredState(JournalState journal, List<StoredLogHeader> liveLog, LogKey logStart) {
     public RecoveredState {
         liveLog = List.copyOf(liveLog);
     }
 
-    public RecoveredState(JournalState journal, List<LogHeader> liveLog) {
+    public RecoveredState(JournalState journal, List<StoredLogHeader> liveLog) {
         this(
                 journal,
                 liveLog,
                 liveLog.isEmpty()
                         ? new LogKey(journal.containerId(), journal.epoch(), journal.logStart())
-                        : liveLog.getFirst().key());
+                        : liveLog.getFirst().header().key());
+    }
+
+    public List<LogHeader> getLogHeaders() {
+        return liveLog.stream().map(StoredLogHeader::header).toList();
     }
 }

@@ -7,8 +7,8 @@ import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.Slot;
 import io.epochstore.core.layout.SystemChunkKey;
-import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogReader;
+import io.epochstore.core.log.StoredLogHeader;
 import java.util.stream.LongStream;
 
 /** What differs between an epoch's journal and its log, for the code that scans and seals both. */
@@ -73,14 +73,14 @@ sealed interface SlotSequence<T> {
     }
 
     /** A log: pipelined, and replayed from the log start that the journal gives. */
-    record Log(ContainerStore store, long epoch) implements SlotSequence<LogHeader> {
+    record Log(ContainerStore store, long epoch) implements SlotSequence<StoredLogHeader> {
         @Override
         public LogKey getKey(long offset) {
             return new LogKey(store.containerId(), epoch, offset);
         }
 
         @Override
-        public Slot<LogHeader> readSlot(long offset) {
+        public Slot<StoredLogHeader> readSlot(long offset) {
             return new LogReader(store).readSlot(getKey(offset));
         }
 

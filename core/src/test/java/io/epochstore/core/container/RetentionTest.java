@@ -8,6 +8,8 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.gc.GcSettings;
+import io.epochstore.simulator.SimulatedProcess;
+import io.epochstore.simulator.StoreFault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest {
@@ -114,15 +117,7 @@ class RetentionTest {
 
                 cluster.store.setClockSkew(Duration.ZERO);
                 Container owner = takesOver ? cluster.openContainer("c") : container;
-                cluster.sleepMillis(295_000);
-                assertThat(getStartOffset(cluster, owner, writer)).isZero();
-                assertThat(cluster.await(owner.findOffset(writer.segmentId(), appendMillis)))
-                        .isZero();
-                assertThat(cluster.await(owner.findOffset(writer.segmentId(), appendMillis + 30_000)))
-                        .isEqualTo(4);
-
-                cluster.sleepMillis(35_000);
-                assertThat(getStartOffset(cluster, owner, writer)).isEqualTo(4);
+                assertAgesFrom(appendMillis, cluster, owner, writer);
             });
         }
     }
@@ -149,6 +144,85 @@ class RetentionTest {
             assertThat(getStartOffset(cluster, container, writer)).isZero();
             cluster.sleepMillis(35_000);
             assertThat(getStartOffset(cluster, container, writer)).isEqualTo(4);
+        });
+    }
+
+    /** The last step of an append that its epoch completes before a takeover. */
+    enum LastStep {
+        STORED,
+        ACKNOWLEDGED,
+        CHECKPOINTED
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void appendAfterBothClocksStoodStillAgesFromItsCommit(LastStep lastStep) {
+        runScenario(cluster -> {
+            SimulatedProcess machine = cluster.simulation.startProcess("a");
+            Container first = cluster.openContainer(machine);
+            Writer writer = createSegment(cluster, first, new RetentionPolicy(300_000, 0));
+            suspendIdleMachine(cluster, machine);
+
+            var response = new CompletableFuture<Void>();
+            cluster.injectFault(request -> request.clientName().equals("a"), new StoreFault.HoldResponse(response));
+            long appendMillis = cluster.simulation.getTimeMillis();
+            CompletableFuture<Long> append = cluster.startAppend(first, writer.newAppend(1, "data"));
+            cluster.sleepMillis(500);
+            if (lastStep != LastStep.STORED) {
+                response.complete(null);
+                cluster.await(append);
+                assertThat(cluster.await(first.findOffset(writer.segmentId(), appendMillis)))
+                        .isZero();
+            }
+            if (lastStep == LastStep.CHECKPOINTED) {
+                cluster.await(first.checkpointNow());
+            }
+            first.close();
+            response.complete(null);
+
+            Container second = cluster.openContainer("b");
+            assertThat(cluster.await(second.findOffset(writer.segmentId(), appendMillis)))
+                    .isZero();
+            assertThat(cluster.readAll(second, writer)).isEqualTo("data");
+            assertThat(cluster.append(second, writer.newAppend(1, "data"))).isZero();
+            assertAgesFrom(appendMillis, cluster, second, writer);
+        });
+    }
+
+    @Test
+    void appendAfterSuspensionDoesNotExpireEarlyIfTheStoreClockIsBehind() {
+        runScenario(cluster -> {
+            SimulatedProcess machine = cluster.simulation.startProcess("a");
+            Container first = cluster.openContainer(machine);
+            Writer writer = createSegment(cluster, first, new RetentionPolicy(300_000, 0));
+            suspendIdleMachine(cluster, machine);
+            machine.setClockSkew(Duration.ZERO);
+            cluster.store.setClockSkew(Duration.ofDays(-2));
+
+            long appendMillis = cluster.simulation.getTimeMillis();
+            cluster.append(first, writer.newAppend(1, "data"));
+            first.close();
+            cluster.store.setClockSkew(Duration.ZERO);
+
+            assertAgesFrom(appendMillis, cluster, cluster.openContainer("b"), writer);
+        });
+    }
+
+    @Test
+    void lateTakeoverKeepsTheCommitTimesOfTheInheritedLog() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, "data"));
+            first.close();
+            long closeMillis = cluster.simulation.getTimeMillis();
+            cluster.sleepMillis(600_000);
+
+            Container second = cluster.openContainer("b");
+            cluster.await(second.checkpointNow());
+
+            assertThat(cluster.await(second.findOffset(writer.segmentId(), closeMillis)))
+                    .isEqualTo(4);
         });
     }
 
@@ -207,6 +281,26 @@ class RetentionTest {
                     ErrorCode.WRITER_NOT_FOUND, cluster.startAppend(second, truncated.newAppend(1, "one")));
             assertThat(cluster.append(second, retained.newAppend(1, "two"))).isEqualTo(3);
         });
+    }
+
+    /** Suspends {@code machine} for a day, after its background work has ended, so that no response corrects its estimate. */
+    private static void suspendIdleMachine(TestCluster cluster, SimulatedProcess machine) {
+        cluster.sleepMillis(120_000);
+        machine.suspend();
+        cluster.sleepMillis(Duration.ofDays(1).toMillis());
+        machine.resume();
+    }
+
+    /** Asserts that lookups and 5 minutes of retention date a recent 4-byte append at most 30 s after {@code appendMillis}. */
+    private static void assertAgesFrom(long appendMillis, TestCluster cluster, Container owner, Writer writer) {
+        cluster.sleepMillis(295_000);
+        assertThat(getStartOffset(cluster, owner, writer)).isZero();
+        assertThat(cluster.await(owner.findOffset(writer.segmentId(), appendMillis)))
+                .isZero();
+        assertThat(cluster.await(owner.findOffset(writer.segmentId(), appendMillis + 30_000)))
+                .isEqualTo(4);
+        cluster.sleepMillis(35_000);
+        assertThat(getStartOffset(cluster, owner, writer)).isEqualTo(4);
     }
 
     private static Writer createSegment(TestCluster cluster, Container container, RetentionPolicy retention) {

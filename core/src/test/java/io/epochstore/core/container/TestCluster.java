@@ -36,6 +36,7 @@ import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.simulator.SimulatedObjectStore;
+import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -156,11 +157,15 @@ final class TestCluster {
     }
 
     Container createContainer(String nodeId, int containerId) {
+        return createContainer(nodeId, environment, containerId);
+    }
+
+    private Container createContainer(String nodeId, Environment nodeEnvironment, int containerId) {
         Container container = nodes.computeIfAbsent(
                         nodeId,
                         _ -> new ContainerRuntime(
-                                environment,
-                                store.connect(nodeId, environment, allocator),
+                                nodeEnvironment,
+                                store.connect(nodeId, nodeEnvironment, allocator),
                                 allocator,
                                 CLUSTER,
                                 nodeId,
@@ -171,7 +176,16 @@ final class TestCluster {
     }
 
     Container openContainer(String nodeId) {
-        Container container = createContainer(nodeId, CONTAINER_ID);
+        return openContainer(nodeId, environment);
+    }
+
+    /** Opens the container on a node with its own process, and therefore its own clocks. */
+    Container openContainer(SimulatedProcess node) {
+        return openContainer(node.getName(), node.getEnvironment());
+    }
+
+    private Container openContainer(String nodeId, Environment nodeEnvironment) {
+        Container container = createContainer(nodeId, nodeEnvironment, CONTAINER_ID);
         await(container.open(TakeoverHint.NONE));
         return container;
     }

@@ -21,8 +21,8 @@ import io.epochstore.core.layout.Envelope;
 import io.epochstore.core.layout.IncompatibleStoreException;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.Slot;
-import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogReader;
+import io.epochstore.core.log.StoredLogHeader;
 import io.epochstore.core.metadata.ExtentRow;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.table.TableStore;
@@ -156,8 +156,8 @@ public final class ParserFuzzTarget {
 
     private static void readLog() {
         var reader = new LogReader(STORE);
-        if (reader.readSlot(GOLDEN.getLogKey()) instanceof Slot.Written<LogHeader> written) {
-            reader.readChunk(written.content()).orElseThrow().close();
+        if (reader.readSlot(GOLDEN.getLogKey()) instanceof Slot.Written<StoredLogHeader> written) {
+            reader.readChunk(written.content().header()).orElseThrow().close();
         }
     }
 

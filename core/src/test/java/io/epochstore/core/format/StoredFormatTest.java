@@ -16,6 +16,7 @@ import io.epochstore.core.layout.Slot;
 import io.epochstore.core.log.LogChunk;
 import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogReader;
+import io.epochstore.core.log.StoredLogHeader;
 import io.epochstore.core.metadata.Counter;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.table.TableView;
@@ -98,7 +99,9 @@ class StoredFormatTest {
                 .isEqualTo(new Slot.Written<JournalRecord>(new JournalRecord.Snapshot(snapshot), 16));
 
         var log = new LogReader(store);
-        LogHeader header = ((Slot.Written<LogHeader>) log.readSlot(expected.getLogKey())).content();
+        LogHeader header = ((Slot.Written<StoredLogHeader>) log.readSlot(expected.getLogKey()))
+                .content()
+                .header();
         assertThat(header.commitTimeMillis()).isEqualTo(timeMillis);
         assertThat(header.segments().getFirst().decodeOperations()).isEqualTo(expected.getOperations());
         try (LogChunk chunk = log.readChunk(header).orElseThrow()) {

@@ -168,6 +168,6 @@ class LogFormatTest {
     }
 
     private static LogHeader readHeader(LogReader reader) {
-        return ((Slot.Written<LogHeader>) reader.readSlot(KEY)).content();
+        return ((Slot.Written<StoredLogHeader>) reader.readSlot(KEY)).content().header();
     }
 }

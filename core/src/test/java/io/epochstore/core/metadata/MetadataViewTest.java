@@ -233,6 +233,24 @@ class MetadataViewTest {
         return new MetadataView(CONTAINER_ID, fixture.openView());
     }
 
+    @Property(tries = 50, seed = "1")
+    void overlappingSuspectIntervalsYieldTheLowestStartThatCoversATime(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        long[] expected = LongStream.range(0, 100).toArray();
+        TableFixture.runScenario(seed, SMALL_SETTINGS, fixture -> {
+            for (int count = 0; count < 15; count++) {
+                int start = random.nextInt(80);
+                int end = start + random.nextInt(20);
+                IntStream.rangeClosed(start, end).forEach(time -> expected[time] = Math.min(expected[time], start));
+                MetadataView view = commitBatch(fixture, batch -> batch.addSuspectInterval(start, end));
+                assertThat(LongStream.range(0, 100)
+                                .map(view::findMinCommitTimeMillis)
+                                .toArray())
+                        .isEqualTo(expected);
+            }
+        });
+    }
+
     private static MetadataView commitBatch(TableFixture fixture, Consumer<MetadataBatch> changes) {
         MetadataBatch batch = openView(fixture).newBatch();
         changes.accept(batch);

@@ -1,25 +1,38 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.simulation.SimulatedCluster.Instance;
+import io.epochstore.core.simulation.SimulatedCluster.Node;
+import io.epochstore.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 
-/** Steps the clocks of the store or of the nodes. Both are never wrong together, which nothing could detect. */
+/**
+ * Steps the clocks of the store or of the nodes, and suspends machines. The store's clock and a node's are never wrong
+ * together, which nothing could detect. A suspension affects requests until they execute, so a run has either suspensions or
+ * steps of the store's clock.
+ */
 final class ClockFaults {
     /** Includes a skew that is too small to pause retention. */
     private static final List<Duration> SKEWS =
             List.of(Duration.ZERO, Duration.ofSeconds(20), Duration.ofHours(1), Duration.ofHours(300));
 
+    /** Each exceeds the 3 s by which a commit time may be early without detection, also in combination with a skew. */
+    private static final List<Duration> SUSPENSIONS =
+            List.of(Duration.ofSeconds(5), Duration.ofSeconds(15), Duration.ofMillis(FaultSchedule.MAX_FAULT_MILLIS));
+
     private final RunContext run;
+    private final boolean suspendsMachines;
+    private boolean ended;
 
     ClockFaults(RunContext run) {
         this.run = run;
+        this.suspendsMachines = run.choices().drawOneIn(3);
     }
 
     void stepRandomClock() {
         RandomChoices choices = run.choices();
         Duration skew = choices.drawElement(SKEWS).multipliedBy(choices.drawOneIn(2) ? 1 : -1);
-        if (choices.drawOneIn(2)) {
+        if (!suspendsMachines && choices.drawOneIn(2)) {
             correctClocks();
             run.store().setClockSkew(skew);
         } else {
@@ -28,7 +41,29 @@ final class ClockFaults {
         }
     }
 
-    void correctClocks() {
+    /** Suspends the machine of {@code node}, if this run has suspensions. Its wall clock may be set when it resumes. */
+    void suspendMachine(Node node) {
+        SimulatedProcess process = node.process();
+        if (!suspendsMachines || process.isPaused()) {
+            return;
+        }
+        process.suspend();
+        run.simulation().schedule(run.choices().drawElement(SUSPENSIONS), () -> {
+            process.resume();
+            run.history().countIf(!process.isKilled(), RarePath.MACHINE_RESUMED);
+            if (ended || run.choices().drawOneIn(3)) {
+                process.setClockSkew(Duration.ZERO);
+            }
+        });
+    }
+
+    /** Corrects all clocks, including those of machines that resume later. */
+    void endFaults() {
+        ended = true;
+        correctClocks();
+    }
+
+    private void correctClocks() {
         for (Instance instance : run.cluster().getLiveInstances()) {
             run.history()
                     .countIf(

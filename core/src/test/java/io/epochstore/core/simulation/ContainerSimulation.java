@@ -172,6 +172,7 @@ final class ContainerSimulation {
                     .filter(segmentId -> !listedIds.contains(segmentId))
                     .forEach(segmentId -> history.addEvent(new Absent(segmentId, span)));
             listedIds.forEach(segmentId -> reads.readRetainedBytes(context, segmentId));
+            listedIds.forEach(segmentId -> reads.findAppendsByTime(context, segmentId));
         });
         // Not recorded: the invariants treat the segments as complete up to the read-back.
         retryOnEachContainer(

@@ -28,6 +28,7 @@ final class RandomFaults {
 
     private static final Duration DURATION = Duration.ofSeconds(45);
     private static final int STEPS_PER_ABANDONED_SEAL = 100;
+    private static final int STEPS_PER_SUSPENSION = 30;
 
     /** A fault of all matching requests until {@code endMillis}. */
     private record Outage(Predicate<StoreRequest> scope, StoreFault fault, long endMillis) {}
@@ -66,13 +67,16 @@ final class RandomFaults {
             for (int containerId : cluster.getContainerIds()) {
                 Instance assigned = cluster.getAssignedInstance(containerId);
                 if (simulation.getTimeMillis() >= nextMoveMillis[containerId]
-                        || (!assigned.isRunning() && choices.drawOneIn(3))) {
+                        || (!assigned.isRunning() && choices.drawOneIn(getStepsPerFailover(assigned)))) {
                     mover.moveAtRandom(assigned);
                     nextMoveMillis[containerId] =
                             simulation.getTimeMillis() + choices.random().nextInt(maxMoveIntervalMillis);
                 }
                 if (choices.drawOneIn(STEPS_PER_ABANDONED_SEAL)) {
                     createAbandonedSeal(assigned);
+                }
+                if (choices.drawOneIn(STEPS_PER_SUSPENSION)) {
+                    clocks.suspendMachine(assigned.node());
                 }
             }
             if (choices.drawOneIn(stepsPerClockFault)) {
@@ -85,7 +89,12 @@ final class RandomFaults {
             run.scheduler().sleep(choices.drawDuration(10, 500));
         }
         run.store().setFaultInjector(_ -> new StoreFault.None());
-        clocks.correctClocks();
+        clocks.endFaults();
+    }
+
+    /** A suspended owner usually keeps its container, so that it commits when it resumes. */
+    private static int getStepsPerFailover(Instance owner) {
+        return owner.node().process().isSuspended() ? 100 : 3;
     }
 
     /** Leaves what a contender leaves if it dies while it seals ahead: a seal above slots that the owner can still write. */

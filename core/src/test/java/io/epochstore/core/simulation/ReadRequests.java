@@ -6,6 +6,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TailEvent;
 import io.epochstore.core.api.TailListener;
 import io.epochstore.core.api.TailSession;
+import io.epochstore.core.simulation.History.Acknowledged;
 import io.epochstore.core.simulation.History.Delivered;
 import io.epochstore.core.simulation.History.OffsetFound;
 import io.epochstore.core.simulation.History.PositionReported;
@@ -59,6 +60,16 @@ record ReadRequests(History history, RandomChoices choices) {
                 timeMillis,
                 offset,
                 context.readSegmentInfo(segmentId).startOffset()));
+    }
+
+    /** Looks up the times at which a sample of the acknowledged appends were created, which exposes an early commit time. */
+    void findAppendsByTime(RequestContext context, long segmentId) {
+        history.getEvents(Acknowledged.class).stream()
+                .filter(append -> append.segmentId() == segmentId)
+                .mapToLong(append -> append.payload().createMillis())
+                .distinct()
+                .filter(_ -> choices.drawOneIn(4))
+                .forEach(timeMillis -> findOffset(context, segmentId, timeMillis));
     }
 
     long drawRetainedOffset(SegmentInfo info) {

@@ -66,7 +66,7 @@ final class TestNode {
         long count = state.journal().tables().stream()
                 .mapToLong(TableChunkDescriptor::sizeBytes)
                 .sum();
-        for (LogHeader header : state.liveLog()) {
+        for (LogHeader header : state.getLogHeaders()) {
             assertThat(getOperationIndex(header)).isEqualTo(count++);
         }
         return count;

@@ -122,7 +122,7 @@ final class S3ObjectStore implements ObjectStore {
         }
         return switch (response.status().code()) {
             case 200, 206 -> Optional.of(S3Responses.decodeContent(response, range));
-            case 416 -> Optional.of(new ObjectContent(Unpooled.EMPTY_BUFFER, UNKNOWN_SIZE));
+            case 416 -> Optional.of(new ObjectContent(Unpooled.EMPTY_BUFFER, UNKNOWN_SIZE, 0));
             default -> throw ErrorResponseException.decode(response);
         };
     }
@@ -136,9 +136,9 @@ final class S3ObjectStore implements ObjectStore {
         if (range instanceof ByteRange.Bounded bounded && bounded.offset() > 0) {
             return read(key, ByteRange.of(0, 1)).map(firstByte -> {
                 firstByte.close();
-                return new ObjectContent(Unpooled.EMPTY_BUFFER, firstByte.objectSize());
+                return new ObjectContent(Unpooled.EMPTY_BUFFER, firstByte.objectSize(), firstByte.creationTimeMillis());
             });
         }
-        return Optional.of(new ObjectContent(Unpooled.EMPTY_BUFFER, 0));
+        return Optional.of(new ObjectContent(Unpooled.EMPTY_BUFFER, 0, 0));
     }
 }

@@ -10,6 +10,7 @@ import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -51,7 +52,13 @@ final class S3Responses {
             throw new ProtocolException(
                     "response to " + range + " has " + length + " bytes and Content-Range " + contentRange);
         }
-        return new ObjectContent(response.content().retain(), objectSize);
+        return new ObjectContent(response.content().retain(), objectSize, parseCreationTimeMillis(response.headers()));
+    }
+
+    /** No object is modified after its creation. Without Last-Modified, the response's date is an upper bound. */
+    private static long parseCreationTimeMillis(HttpHeaders headers) {
+        Long modifiedMillis = headers.getTimeMillis(HttpHeaderNames.LAST_MODIFIED);
+        return modifiedMillis != null ? modifiedMillis : headers.getTimeMillis(HttpHeaderNames.DATE, 0);
     }
 
     static DeleteResult decodeDeleteResult(FullHttpResponse response, String prefix, List<String> keys)

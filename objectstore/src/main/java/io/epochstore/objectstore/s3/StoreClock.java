@@ -1,5 +1,6 @@
 package io.epochstore.objectstore.s3;
 
+import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Clock;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -10,9 +11,12 @@ import java.util.concurrent.TimeUnit;
  * <p>A header has a resolution of one second and was written between request and response, so each bounds the offset
  * between the two clocks on both sides. The estimate is the highest lower bound that no later response contradicts. A
  * response that is read late, such as after a pause, therefore cannot move it back.
+ *
+ * <p>A suspension of the machine stops the monotonic clock, which raises the offset. A response from before the suspension
+ * may still arrive afterwards, so only a request that began after the estimate last rose can lower it.
  */
 final class StoreClock {
-    private static final long HEADER_RESOLUTION_MILLIS = 1000;
+
     /** Covers the rounding of three values to milliseconds, and servers that cache the header briefly. */
     private static final long TOLERANCE_MILLIS = 100;
 
@@ -22,7 +26,10 @@ final class StoreClock {
     private static final long UNKNOWN = Long.MIN_VALUE;
 
     private final Clock clock;
-    private long offsetMillis = UNKNOWN;
+
+    // Written under the lock of this object.
+    private volatile long offsetMillis = UNKNOWN;
+    private long lastRaiseNanos;
 
     StoreClock(Clock clock) {
         this.clock = clock;
@@ -30,17 +37,20 @@ final class StoreClock {
 
     /** Records a response that has just arrived, for a request that began at {@code requestNanos}. */
     synchronized void recordResponse(long requestNanos, long dateMillis) {
-        long minOffsetMillis = dateMillis - TimeUnit.NANOSECONDS.toMillis(clock.nanoTime());
-        long maxOffsetMillis = dateMillis + HEADER_RESOLUTION_MILLIS - TimeUnit.NANOSECONDS.toMillis(requestNanos);
+        long responseNanos = clock.nanoTime();
+        long minOffsetMillis = dateMillis - TimeUnit.NANOSECONDS.toMillis(responseNanos);
+        long maxOffsetMillis =
+                dateMillis + ObjectStore.TIME_RESOLUTION_MILLIS - TimeUnit.NANOSECONDS.toMillis(requestNanos);
         if (offsetMillis < minOffsetMillis) {
             offsetMillis = minOffsetMillis;
-        } else if (offsetMillis > maxOffsetMillis + TOLERANCE_MILLIS) {
+            lastRaiseNanos = responseNanos;
+        } else if (offsetMillis > maxOffsetMillis + TOLERANCE_MILLIS && requestNanos - lastRaiseNanos >= 0) {
             // The lower bound of a slow response is early by up to its duration, however small the contradiction.
             offsetMillis = Math.max(minOffsetMillis, maxOffsetMillis - MAX_LAG_MILLIS);
         }
     }
 
-    synchronized OptionalLong estimateTimeMillis() {
+    OptionalLong estimateTimeMillis() {
         return offsetMillis == UNKNOWN
                 ? OptionalLong.empty()
                 : OptionalLong.of(TimeUnit.NANOSECONDS.toMillis(clock.nanoTime()) + offsetMillis);

@@ -156,11 +156,19 @@ abstract class ObjectStoreContract {
     }
 
     @Test
-    void clockIsKnownAfterFirstResponse() {
+    void clockIsKnownAfterFirstResponseOfAnyBucket() {
         assertThat(store.estimateTimeMillis()).isEmpty();
-        assertThat(stores.getBuckets().getFirst().exists("absent")).isFalse();
+        assertThat(stores.getBuckets().getLast().exists("absent")).isFalse();
         assertThat(store.estimateTimeMillis().orElseThrow())
                 .isCloseTo(System.currentTimeMillis(), Offset.offset(900_000L));
+    }
+
+    @Test
+    void readReportsTheCreationTime() {
+        create("dated", new byte[1]);
+        try (ObjectContent content = store.read("dated", ByteRange.of(0, 1)).orElseThrow()) {
+            assertThat(content.creationTimeMillis()).isCloseTo(System.currentTimeMillis(), Offset.offset(900_000L));
+        }
     }
 
     S3Stores open(List<StoreUri> uris) {

@@ -50,6 +50,15 @@ class StoreClockTest {
         assertThat(storeClock.estimateTimeMillis().orElseThrow()).isBetween(76_800L, 78_800L);
     }
 
+    @Test
+    void responseFromBeforeSuspensionDoesNotMoveEstimateBack() {
+        recordExchange(10, 50_000);
+        long requestNanos = localClock.nanoTime();
+        recordExchange(10, 900_000);
+        storeClock.recordResponse(requestNanos, 50_000);
+        assertThat(storeClock.estimateTimeMillis()).hasValue(900_000);
+    }
+
     private void recordExchange(long latencyMillis, long dateMillis) {
         long requestNanos = localClock.nanoTime();
         elapsedMillis += latencyMillis;
