@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class ChunkReader {
     /** Up to this many unneeded bytes between a range and its checksums cost less than a second request. */
-    private static final int MAX_SKIPPED_BYTES = 256 << 10;
+    public static final int MAX_SKIPPED_BYTES = 256 << 10;
 
     private static final int FOOTER_PREFETCH_BYTES = 16 << 10;
 

@@ -11,6 +11,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.epoch.OwnershipConfirmer;
 import io.epochstore.core.metadata.SegmentRow;
+import io.epochstore.core.read.SegmentReader;
 import io.epochstore.core.read.SegmentReaders;
 import io.epochstore.core.segment.CommittedState;
 import io.epochstore.core.segment.Rejections;
@@ -124,7 +125,10 @@ public final class SegmentQueries {
                     SegmentState segment = snapshot.requireSegment(segmentId, scope);
                     Rejections.checkReadable(segment, offset);
                     long endOffset = offset + Math.min(maxLength, segment.getLength() - offset);
-                    return new PrefetchedRangeRead(context, readers, segment.toInfo(), offset, endOffset);
+                    SegmentReader reader = readers.openReader(segmentId, offset, endOffset);
+                    // The first fetch overlaps the ownership confirmation.
+                    reader.prefetch();
+                    return new SegmentRangeRead(context, readers, segment.toInfo(), endOffset, reader);
                 },
                 RangeRead::close);
     }

@@ -37,6 +37,7 @@ final class ExtentResolver {
             fragments.add(new Fragment(
                     extent.startOffset(),
                     extent.length(),
+                    Math.min(extent.length(), ChunkReader.MAX_SKIPPED_BYTES),
                     (start, length) -> chunkReader.readRange(extent, start, length)));
             nextOffset = extent.getEndOffset();
         }

@@ -3,8 +3,12 @@ package io.epochstore.core.read;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.netty.buffer.ByteBuf;
 
-/** A contiguous range of a segment that one object holds. It owns no buffer, so it needs no release. */
-record Fragment(long startOffset, int length, RangeReader reader) {
+/**
+ * A contiguous range of a segment that one object holds. It owns no buffer, so it needs no release.
+ *
+ * @param minBufferBytes about how much memory even a short read holds, since it fetches all that its checksums cover
+ */
+record Fragment(long startOffset, int length, int minBufferBytes, RangeReader reader) {
     /** Reads part of a fragment. Thread-safe. */
     @FunctionalInterface
     interface RangeReader {

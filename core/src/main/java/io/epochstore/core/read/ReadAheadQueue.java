@@ -27,7 +27,7 @@ final class ReadAheadQueue {
     private static final int SMALL_READ_BYTES = 256 << 10;
 
     /** A started read. It is charged to the budget until its bytes are returned or released. */
-    private record Request(int length, CompletableFuture<ByteBuf> bytes) {}
+    private record Request(int length, int chargedBytes, CompletableFuture<ByteBuf> bytes) {}
 
     private final ReadSource source;
     private final long segmentId;
@@ -95,9 +95,9 @@ final class ReadAheadQueue {
                     request.bytes(),
                     bytes -> {
                         bytes.release();
-                        budget.release(request.length());
+                        budget.release(request.chargedBytes());
                     },
-                    _ -> budget.release(request.length()));
+                    _ -> budget.release(request.chargedBytes()));
         }
         requests.clear();
         fragments.clear();
@@ -119,11 +119,12 @@ final class ReadAheadQueue {
                 bytes.readableBytes());
         requests.remove();
         returnedOffset += head.length();
-        budget.release(head.length());
+        budget.release(head.chargedBytes());
         return bytes;
     }
 
-    private void fillWindow() {
+    /** Starts the requests that the window and the budget allow. Blocks only to resolve them, and to charge the first. */
+    void fillWindow() {
         long reserveBytes = budget.getCapacityBytes() / BUDGET_RESERVE_DIVISOR;
         long allowedBytes = (long) (throttle.getAllowedFraction() * (budget.getCapacityBytes() - reserveBytes));
         while (requestedOffset < endOffset && requests.size() < settings.maxConcurrentRequests()) {
@@ -131,16 +132,18 @@ final class ReadAheadQueue {
             Fragment fragment = findFragment(offset);
             int length =
                     (int) Math.min(Math.min(fragment.getEndOffset(), endOffset) - offset, settings.requestSizeBytes());
+            int chargedBytes = Math.max(length, Math.min(fragment.minBufferBytes(), settings.requestSizeBytes()));
             if (requests.isEmpty()) {
-                if (length > SMALL_READ_BYTES || !budget.tryAcquire(length, reserveBytes)) {
-                    budget.acquireBlocking(length, scheduler);
+                if (chargedBytes > SMALL_READ_BYTES || !budget.tryAcquire(chargedBytes, reserveBytes)) {
+                    budget.acquireBlocking(chargedBytes, scheduler);
                 }
             } else if (offset + length - returnedOffset > windowBytes
-                    || !budget.tryAcquire(length, allowedBytes - budget.getCapacityBytes())) {
+                    || !budget.tryAcquire(chargedBytes, allowedBytes - budget.getCapacityBytes())) {
                 return;
             }
             requests.add(new Request(
                     length,
+                    chargedBytes,
                     scheduler.fork("fragment-read", () -> fragment.reader().readRange(offset, length))));
             requestedOffset += length;
             if (requestedOffset == fragment.getEndOffset()) {

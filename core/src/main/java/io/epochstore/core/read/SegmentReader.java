@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
-/** An asynchronous read of one committed byte range of a segment. Thread-safe; no method blocks. */
+/** An asynchronous read of one committed byte range of a segment. Thread-safe; only {@link #prefetch} blocks. */
 public final class SegmentReader implements AutoCloseable {
     private final Scheduler scheduler;
 
@@ -28,6 +28,19 @@ public final class SegmentReader implements AutoCloseable {
             ReadResources resources) {
         this.scheduler = scheduler;
         queue = new ReadAheadQueue(source, segmentId, startOffset, endOffset, scheduler, resources);
+    }
+
+    /**
+     * Starts the first requests, whose bytes stay charged until {@link #readNext} returns them. Blocks to locate the bytes
+     * and for the budget. Call it before the reader is shared. After a failure the reader holds nothing.
+     */
+    public void prefetch() {
+        try {
+            queue.fillWindow();
+        } catch (RuntimeException failure) {
+            close();
+            throw failure;
+        }
     }
 
     /**

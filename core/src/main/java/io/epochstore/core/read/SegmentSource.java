@@ -56,6 +56,7 @@ final class SegmentSource implements ReadSource {
         return new Fragment(
                 operations.startOffset(),
                 operations.payloadLength(),
+                section.chunk().hasContent() ? 0 : operations.payloadLength(),
                 (offset, length) -> readLog(section.chunk(), operations, offset, length));
     }
 

@@ -9,17 +9,20 @@ import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.checkpoint.CheckpointSettings;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.read.ReadSettings;
+import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LongReadTest {
     private static final Duration ROUND_TRIP = Duration.ofMillis(40);
     private static final int OBJECT_COUNT = 100;
+    private static final long READ_BUDGET_BYTES = 5600;
 
     @Test
     void packsAreReadInParallel() {
@@ -85,6 +88,48 @@ class LongReadTest {
         });
     }
 
+    @Test
+    void readsThatAwaitOwnershipConfirmationStayWithinBudget() {
+        runScenario(createSmallReadConfig(), cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "x".repeat(100)));
+
+            assertUnconfirmedReadsStayWithinBudget(cluster, container, writer, 100);
+        });
+    }
+
+    @Test
+    void shortReadsAreChargedForTheBlocksThatTheyFetch() {
+        runScenario(createSmallReadConfig(), cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "x".repeat(100)));
+            cluster.await(container.checkpointNow());
+
+            assertUnconfirmedReadsStayWithinBudget(cluster, container, writer, 1);
+        });
+    }
+
+    private static void assertUnconfirmedReadsStayWithinBudget(
+            TestCluster cluster, Container container, Writer writer, int length) {
+        var probes = new CompletableFuture<Void>();
+        cluster.injectFault(request -> request.key().contains("/epoch/"), new StoreFault.Hold(probes));
+        long initialPeakBytes = cluster.allocator.getPeakBytes();
+
+        List<CompletableFuture<RangeRead>> reads = Stream.generate(
+                        () -> container.openRead(writer.segmentId(), 0, length))
+                .limit(500)
+                .toList();
+        cluster.sleepMillis(1000);
+
+        // Short reads may overdraw the budget by a quarter, and a fetched block includes its checksum.
+        assertThat(cluster.allocator.getPeakBytes() - initialPeakBytes).isLessThan(READ_BUDGET_BYTES * 3 / 2);
+        probes.complete(null);
+        cluster.await(CompletableFuture.allOf(
+                reads.stream().map(read -> read.thenAccept(RangeRead::close)).toArray(CompletableFuture<?>[]::new)));
+    }
+
     /** Has the default proportions of request, window and budget, with requests of 100 bytes. */
     private static ContainerConfig createSmallReadConfig() {
         MemorySettings memory = MemorySettings.DEFAULT;
@@ -93,7 +138,7 @@ class LongReadTest {
                         memory.poolBytes(),
                         memory.appendBytes(),
                         memory.recoveryBytes(),
-                        /* readBytes= */ 5600,
+                        READ_BUDGET_BYTES,
                         memory.compactionBytes(),
                         memory.blockCacheBytes()))
                 .withRead(new ReadSettings(100, 4200, 128));

@@ -61,7 +61,7 @@ class ReadAheadBenchmark {
     private record ColdSource(Environment environment, int extentBytes, byte[] content) implements ReadSource {
         @Override
         public List<Fragment> resolveFragments(long segmentId, long offset, long endOffset) {
-            return List.of(new Fragment(offset, extentBytes, (_, length) -> {
+            return List.of(new Fragment(offset, extentBytes, 0, (_, length) -> {
                 // The data and its checksums are two parallel GETs.
                 double latencyMillis = Math.max(sampleLatencyMillis() + length / 90e3, sampleLatencyMillis());
                 environment.scheduler().sleep(Duration.ofMillis((long) latencyMillis));

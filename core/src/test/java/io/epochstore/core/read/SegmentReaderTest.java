@@ -44,7 +44,8 @@ class SegmentReaderTest {
         public List<Fragment> resolveFragments(long segmentId, long offset, long endOffset) {
             var key = new PackKey(0, 1, generation);
             return LongStream.range(offset / 100, offset / 100 + 3)
-                    .mapToObj(index -> new Fragment(index * 100, 100, (start, length) -> readRange(key, start, length)))
+                    .mapToObj(index ->
+                            new Fragment(index * 100, 100, 0, (start, length) -> readRange(key, start, length)))
                     .toList();
         }
 
