@@ -22,15 +22,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A batch of appends, each with its own outcome. */
 public final class AppendCommand extends Command<List<Outcome<Long>>> {
+    /** The outcome of a duplicate until {@link #onDurable} replaces it. */
+    private static final Outcome<Long> UNRESOLVED =
+            new Outcome.Failure<>(ErrorCode.OUTCOME_UNKNOWN, "the original offset was not looked up", 0);
+
     private final List<Append> appends;
+    private final List<Outcome<Long>> outcomes;
+    private final Map<Integer, Duplicate> duplicatesByIndex = new HashMap<>();
     private final Map<Integer, Outcome<Long>> invalidByIndex = new HashMap<>();
     private final List<RowCache.Entry<Long, SegmentState>> segments;
     private final List<RowCache.Entry<WriterKey, WriterState>> writers;
     private @Nullable Runnable payloadReleaser;
     private long payloadBytes;
+    /** Null unless the batch has a duplicate. */
+    private @Nullable DuplicateResolver duplicateResolver;
 
     public AppendCommand(List<Append> appends, Runnable payloadReleaser) {
         this.appends = new ArrayList<>(appends);
+        this.outcomes = new ArrayList<>(appends.size());
         this.segments = new ArrayList<>(appends.size());
         this.writers = new ArrayList<>(appends.size());
         this.payloadReleaser = payloadReleaser;
@@ -95,8 +104,6 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
 
     @Override
     List<Outcome<Long>> apply(StateMachine machine, long serial) {
-
-        List<Outcome<Long>> outcomes = new ArrayList<>(appends.size());
         for (int index = 0; index < appends.size(); index++) {
             Outcome<Long> invalid = invalidByIndex.isEmpty() ? null : invalidByIndex.get(index);
             outcomes.add(invalid == null ? applyAppend(machine, index) : invalid);
@@ -105,14 +112,30 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
     }
 
     private Outcome<Long> applyAppend(StateMachine machine, int index) {
+        Append append = appends.get(index);
         try {
-            return new Outcome.Success<>(machine.append(
-                    appends.get(index),
-                    segments.get(index).getValue(),
-                    writers.get(index).getValue(),
-                    getScope()));
+            long offset = machine.append(
+                    append, segments.get(index).getValue(), writers.get(index).getValue(), getScope());
+            if (offset == StateMachine.DUPLICATE) {
+                duplicatesByIndex.put(index, new Duplicate(append.writer(), append.generation(), append.sequence()));
+                duplicateResolver = machine.getDuplicateResolver();
+                return UNRESOLVED;
+            }
+            return new Outcome.Success<>(offset);
         } catch (ContainerException rejection) {
             return toFailure(rejection);
+        }
+    }
+
+    @Override
+    protected void onDurable() {
+        if (duplicateResolver == null) {
+            reply();
+        } else {
+            duplicateResolver.resolveDuplicates(duplicatesByIndex.values(), getOutcome -> {
+                duplicatesByIndex.forEach((index, duplicate) -> outcomes.set(index, getOutcome.apply(duplicate)));
+                reply();
+            });
         }
     }
 

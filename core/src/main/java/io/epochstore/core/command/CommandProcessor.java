@@ -45,6 +45,7 @@ public final class CommandProcessor {
     private final int targetChunkBytes;
     private final CommittedState state;
     private final GroupCommit log;
+    private final DuplicateResolver duplicateResolver;
     private final StateMachine machine;
     private final Deque<Command<?>> queue = new ArrayDeque<>();
 
@@ -82,7 +83,9 @@ public final class CommandProcessor {
         this.pacer = new CommitPacer(
                 settings.policy(), activity, context.environment().clock());
         this.log = new GroupCommit(context, settings, pacer, commitClock, state, account, confirmer, listener);
-        this.machine = new StateMachine(log, context.store().containerId(), nameVersions, settings.cachedRowCount());
+        this.duplicateResolver = new DuplicateResolver(context, state);
+        this.machine = new StateMachine(
+                log, duplicateResolver, context.store().containerId(), nameVersions, settings.cachedRowCount());
     }
 
     /** Returns the lowest uncommitted log slot. Thread-safe. */
@@ -206,6 +209,7 @@ public final class CommandProcessor {
     public void close(ContainerException refusal) {
         List<Command<?>> unapplied = takeUnapplied();
         log.close(refusal);
+        duplicateResolver.close(refusal);
         unapplied.forEach(command -> command.fail(refusal));
     }
 }

@@ -30,7 +30,11 @@ import org.jspecify.annotations.Nullable;
  * <p>There is no rollback: if an emitted operation does not commit, the epoch stops and this state is discarded.
  */
 final class StateMachine {
+    /** The result for an append that is already applied. */
+    static final long DUPLICATE = -1;
+
     private final GroupCommit log;
+    private final DuplicateResolver duplicateResolver;
     private final int containerId;
     private final NameVersions nameVersions;
     private final RowCache<Long, SegmentState> segments;
@@ -40,8 +44,14 @@ final class StateMachine {
     /** The source of segment ids and writer generations. Sharing it keeps generations unique after a writer expires. */
     private long nextSerial;
 
-    StateMachine(GroupCommit log, int containerId, NameVersions nameVersions, int cachedRowCount) {
+    StateMachine(
+            GroupCommit log,
+            DuplicateResolver duplicateResolver,
+            int containerId,
+            NameVersions nameVersions,
+            int cachedRowCount) {
         this.log = log;
+        this.duplicateResolver = duplicateResolver;
         this.containerId = containerId;
         this.nameVersions = nameVersions;
         this.segments = new RowCache<>(cachedRowCount);
@@ -50,6 +60,10 @@ final class StateMachine {
     }
 
     private record NameBinding(long segmentId, long creationToken) {}
+
+    DuplicateResolver getDuplicateResolver() {
+        return duplicateResolver;
+    }
 
     RowCache.Entry<Long, SegmentState> pinSegment(long segmentId, long commandSerial) {
         return segments.pin(segmentId, commandSerial);
@@ -161,17 +175,20 @@ final class StateMachine {
     }
 
     /**
-     * Returns the offset of the append. The generation is checked before deduplication, so that a fenced process cannot
-     * mistake its successor's append for its own. Deduplication precedes the other checks, so that a retry succeeds.
+     * Returns the offset of the append, or {@link #DUPLICATE}. The generation is checked before deduplication, so that a
+     * fenced process cannot mistake its successor's append for its own. Deduplication precedes the other checks, so that
+     * a retry succeeds.
      */
     long append(Append append, @Nullable SegmentState segmentRow, @Nullable WriterState writerRow, NameScope scope) {
         SegmentState segment = Rejections.requireSegment(append.writer().segmentId(), segmentRow);
         segment.checkAccess(scope);
-        WriterState writer = requireGeneration(append, writerRow);
+        WriterState writer =
+                AppendRejections.requireGeneration(append.writer(), append.generation(), append.sequence(), writerRow);
+        if (append.sequence() < writer.getFirstRetryableSequence()) {
+            throw AppendRejections.newTooOld(append.writer(), append.sequence());
+        }
         if (append.sequence() <= writer.getLastSequence()) {
-            return writer.findOffset(append.sequence())
-                    .orElseThrow(() -> newRejection(
-                            ErrorCode.SEQUENCE_TOO_OLD, append, "it was applied, but its offset is no longer kept", 0));
+            return DUPLICATE;
         }
         if (append.sequence() != writer.getLastSequence() + 1) {
             throw newRejection(
@@ -203,26 +220,7 @@ final class StateMachine {
         return offset;
     }
 
-    private static WriterState requireGeneration(Append append, @Nullable WriterState writer) {
-        if (writer == null) {
-            throw newRejection(ErrorCode.WRITER_NOT_FOUND, append, "the writer is not open", 0);
-        }
-        if (append.generation() != writer.getGeneration()) {
-            throw newRejection(
-                    ErrorCode.WRITER_FENCED,
-                    append,
-                    "generation is " + append.generation() + ", but the current one is " + writer.getGeneration(),
-                    0);
-        }
-        return writer;
-    }
-
     private static ContainerException newRejection(ErrorCode code, Append append, String reason, long offset) {
-        return new ContainerException(
-                code,
-                "sequence " + append.sequence() + " of writer "
-                        + append.writer().writerId() + " on segment "
-                        + append.writer().segmentId() + " is refused: " + reason,
-                offset);
+        return AppendRejections.newRejection(code, append.writer(), append.sequence(), reason, offset);
     }
 }

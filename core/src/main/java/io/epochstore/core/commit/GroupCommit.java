@@ -161,7 +161,7 @@ public final class GroupCommit implements LogWriter.Listener {
                 return;
             }
             if (committedOffset >= requiredOffset) {
-                request.reply();
+                request.onDurable();
             } else {
                 inFlight.getLast().requests.add(request);
             }
@@ -225,7 +225,7 @@ public final class GroupCommit implements LogWriter.Listener {
         committedOffset = writer.getCommittedOffset();
         state.appendChunk(chunk);
         account.release(requestBytes);
-        group.requests.forEach(PendingRequest::reply);
+        group.requests.forEach(PendingRequest::onDurable);
         listener.onCommitted(chunk, latencyNanos);
         if (drained != null && inFlight.isEmpty()) {
             drained.complete(null);

@@ -1,11 +1,21 @@
 package io.epochstore.core.log;
 
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.WriterKey;
 import java.util.UUID;
 
 /** A user operation with its resulting values, so that replay needs neither payloads nor tables. */
 public sealed interface LogOperation {
     long segmentId();
+
+    /** An operation that changes a writer's row. */
+    sealed interface WriterOperation extends LogOperation {
+        UUID writerId();
+
+        default WriterKey getWriterKey() {
+            return new WriterKey(segmentId(), writerId());
+        }
+    }
 
     /** Creates an empty segment. {@code creationToken} identifies the request, for deduplicating its retries. */
     record CreateSegment(long segmentId, String name, RetentionPolicy retention, long creationToken)
@@ -13,7 +23,7 @@ public sealed interface LogOperation {
 
     /** Starts a generation of a writer, which fences its earlier generations and continues after {@code lastSequence}. */
     record OpenWriter(long segmentId, UUID writerId, long generation, long lastSequence, long openToken)
-            implements LogOperation {}
+            implements WriterOperation {}
 
     /**
      * Appends {@code length} bytes at the segment offset {@code offset}.
@@ -30,7 +40,7 @@ public sealed interface LogOperation {
             long offset,
             int length,
             int crc32c)
-            implements LogOperation {
+            implements WriterOperation {
         public long getEndOffset() {
             return offset + length;
         }

@@ -2,6 +2,7 @@ package io.epochstore.core.metadata;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.layout.PackKey;
@@ -10,9 +11,12 @@ import io.epochstore.core.table.KeyBound;
 import io.epochstore.core.table.Row;
 import io.epochstore.core.table.TableView;
 import io.epochstore.core.table.WriteBatch;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -147,6 +151,15 @@ public sealed class MetadataView permits MetadataBatch {
 
     public List<Optional<WriterRow>> getWriters(List<WriterKey> keys) {
         return getAll(keys, RowCodec::encodeWriterKey, codec::decodeWriter);
+    }
+
+    /** Passes the row of each of {@code keys} to {@code action}, in key order. Together, they may not fit in memory. */
+    public void forEachWriter(Collection<WriterKey> keys, BiConsumer<WriterKey, Optional<WriterRow>> action) {
+        List<WriterKey> sortedKeys = keys.stream().sorted().toList();
+        Iterator<WriterKey> nextKeys = sortedKeys.iterator();
+        rows.forEach(
+                Lists.transform(sortedKeys, RowCodec::encodeWriterKey),
+                row -> action.accept(nextKeys.next(), row.map(codec::decodeWriter)));
     }
 
     /** Scans the writers of one segment. */

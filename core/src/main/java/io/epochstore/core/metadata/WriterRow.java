@@ -25,4 +25,9 @@ public record WriterRow(
     public WriterKey getKey() {
         return new WriterKey(segmentId, writerId);
     }
+
+    /** Returns the sequence of the first of {@code recentOffsets}. */
+    public long getFirstRetryableSequence() {
+        return lastSequence - recentOffsets.length() + 1;
+    }
 }

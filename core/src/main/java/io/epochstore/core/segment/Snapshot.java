@@ -14,16 +14,14 @@ import io.epochstore.core.metadata.Counter;
 import io.epochstore.core.metadata.MetadataBatch;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.metadata.SegmentRow;
-import io.epochstore.core.metadata.WriterRow;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The container's state at one committed log position. Immutable and thread-safe; lookups block on table reads.
@@ -134,34 +132,17 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         for (long segmentId : keys.stream().map(WriterKey::segmentId).distinct().toList()) {
             for (Section section : findSections(segmentId)) {
                 for (LogOperation operation : section.operations().decodeOperations()) {
-                    replayWriter(operation, section.getCommitTimeMillis(), writers::get);
+                    if (operation instanceof LogOperation.WriterOperation change
+                            && writers.containsKey(change.getWriterKey())) {
+                        requireNonNull(writers.get(change.getWriterKey())).replay(change);
+                    }
                 }
             }
         }
-        mergeStoredWriters(writers);
+        tables.forEachWriter(
+                writers.keySet(), (key, row) -> row.ifPresent(requireNonNull(writers.get(key))::mergeStoredRow));
         writers.values().removeIf(writer -> writer.getGeneration() == 0);
         return writers;
-    }
-
-    private static void replayWriter(
-            LogOperation operation, long commitTimeMillis, Function<WriterKey, @Nullable WriterState> findWriter) {
-        WriterState writer = switch (operation) {
-            case LogOperation.AppendData append ->
-                findWriter.apply(new WriterKey(append.segmentId(), append.writerId()));
-            case LogOperation.OpenWriter open -> findWriter.apply(new WriterKey(open.segmentId(), open.writerId()));
-            default -> null;
-        };
-        if (writer != null) {
-            writer.replay(operation, commitTimeMillis);
-        }
-    }
-
-    private void mergeStoredWriters(Map<WriterKey, WriterState> writers) {
-
-        for (Optional<WriterRow> found :
-                tables.getWriters(writers.keySet().stream().sorted().toList())) {
-            found.ifPresent(row -> requireNonNull(writers.get(row.getKey())).mergeStoredRow(row));
-        }
     }
 
     public Counters loadCounters() {
@@ -187,14 +168,17 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         Set<Long> segmentIds = new LinkedHashSet<>();
         log.forEach(chunk -> chunk.getHeader().segments().forEach(section -> segmentIds.add(section.segmentId())));
         Map<Long, SegmentState> segments = loadStoredSegments(List.copyOf(segmentIds));
-        Map<WriterKey, WriterState> writers = new LinkedHashMap<>();
-        Function<WriterKey, @Nullable WriterState> findWriter =
-                key -> writers.computeIfAbsent(key, _ -> new WriterState());
+        Map<WriterKey, WriterRowBuilder> writers = new HashMap<>();
         // One pass in log order: visiting the operations segment by segment would miss the processor's cache on each.
         for (LiveChunk chunk : log) {
             LogHeader header = chunk.getHeader();
             header.segments().forEach(section -> replaySegment(header, section, segments));
-            header.forEachOperation(operation -> replayWriter(operation, header.commitTimeMillis(), findWriter));
+            header.forEachOperation(operation -> {
+                if (operation instanceof LogOperation.WriterOperation change) {
+                    writers.computeIfAbsent(change.getWriterKey(), _ -> new WriterRowBuilder())
+                            .replay(change, header.commitTimeMillis());
+                }
+            });
             for (LogOperation operation : header.getControlOperations()) {
                 if (operation instanceof LogOperation.TruncateSegment
                         || operation instanceof LogOperation.DeleteSegment) {
@@ -202,9 +186,10 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
                 }
             }
         }
-        mergeStoredWriters(writers);
         segments.values().forEach(segment -> batch.putSegment(segment.toRow()));
-        writers.forEach((key, writer) -> batch.putWriter(writer.toRow(key)));
+        tables.forEachWriter(
+                writers.keySet(),
+                (key, row) -> batch.putWriter(requireNonNull(writers.get(key)).build(key, row)));
         getNameChanges()
                 .forEach((name, segmentId) -> segmentId.ifPresentOrElse(
                         id -> batch.putSegmentName(name, id), () -> batch.deleteSegmentName(name)));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -54,16 +55,21 @@ public final class TableView {
     /** Looks up {@code keys} in parallel, and returns the results in the same order. Ascending keys are fastest. */
     public List<Optional<Row>> getAll(List<byte[]> keys) {
         List<Optional<Row>> results = new ArrayList<>(keys.size());
+        forEach(keys, results::add);
+        return results;
+    }
+
+    /** Like {@link #getAll}, but passes each result to {@code action}, and retains only those of the running lookups. */
+    public void forEach(List<byte[]> keys, Consumer<Optional<Row>> action) {
         Queue<List<CompletableFuture<Optional<Row>>>> lookups = new ArrayDeque<>();
         List<RunCursor> cursors = openCursors();
         for (byte[] key : keys) {
             if (lookups.size() == MAX_CONCURRENT_LOOKUPS) {
-                results.add(finishLookup(lookups.remove()));
+                action.accept(finishLookup(lookups.remove()));
             }
             lookups.add(startLookup(key, cursors));
         }
-        lookups.forEach(lookup -> results.add(finishLookup(lookup)));
-        return results;
+        lookups.forEach(lookup -> action.accept(finishLookup(lookup)));
     }
 
     /** Returns the rows from {@code firstKey} to {@code end} as a lazy stream, which needs no closing. */

@@ -8,25 +8,25 @@ import io.epochstore.core.log.LogOperation;
 import io.epochstore.core.metadata.WriterRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class WriterStateTest {
+class WriterRowBuilderTest {
     private static final WriterKey KEY = new WriterKey(1, new UUID(0, 1));
 
     @Test
     void checkpointAtAnyPositionGivesSameRowAsUninterruptedReplay() {
         for (int maxLag : List.of(1, 3, 50, 1_000_000_000)) {
-            List<LogOperation> operations = generateOperations(new SplittableRandom(maxLag), maxLag);
+            List<LogOperation.WriterOperation> operations = generateOperations(new SplittableRandom(maxLag), maxLag);
             for (int end : List.of(1, 2, 7, 60, operations.size())) {
-                WriterRow expected = replayRange(operations, 0, end).toRow(KEY);
-                for (int checkpoint = 1; checkpoint <= end; checkpoint++) {
-                    WriterState writer = replayRange(operations, checkpoint, end);
-
-                    writer.mergeStoredRow(replayRange(operations, 0, checkpoint).toRow(KEY));
-                    assertThat(writer.toRow(KEY)).isEqualTo(expected);
+                WriterRow expected = replayRange(operations, 0, end).build(KEY, Optional.empty());
+                for (int checkpoint = 1; checkpoint < end; checkpoint++) {
+                    WriterRow stored = replayRange(operations, 0, checkpoint).build(KEY, Optional.empty());
+                    assertThat(replayRange(operations, checkpoint, end).build(KEY, Optional.of(stored)))
+                            .isEqualTo(expected);
                 }
             }
         }
@@ -35,12 +35,13 @@ class WriterStateTest {
     @Test
     void reopenedWriterKeepsItsSequenceWhenItsRowHasExpired() {
         assertThat(replayRange(List.of(new LogOperation.OpenWriter(1, KEY.writerId(), 9, 100, 0)), 0, 1)
-                        .getLastSequence())
+                        .build(KEY, Optional.empty())
+                        .lastSequence())
                 .isEqualTo(100);
     }
 
-    private static List<LogOperation> generateOperations(SplittableRandom random, int maxLag) {
-        List<LogOperation> operations = new ArrayList<>();
+    private static List<LogOperation.WriterOperation> generateOperations(SplittableRandom random, int maxLag) {
+        List<LogOperation.WriterOperation> operations = new ArrayList<>();
         long generation = 0;
         long sequence = 0;
         while (sequence < Limits.MAX_UNACKNOWLEDGED_APPENDS + 100) {
@@ -57,8 +58,8 @@ class WriterStateTest {
         return operations;
     }
 
-    private static WriterState replayRange(List<LogOperation> operations, int start, int end) {
-        var writer = new WriterState();
+    private static WriterRowBuilder replayRange(List<LogOperation.WriterOperation> operations, int start, int end) {
+        var writer = new WriterRowBuilder();
         IntStream.range(start, end).forEach(index -> writer.replay(operations.get(index), index));
         return writer;
     }

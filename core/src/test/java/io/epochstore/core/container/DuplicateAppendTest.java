@@ -1,0 +1,106 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Append;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.Outcome;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The lookup of a duplicate's original offset, which follows the commit of its batch. */
+class DuplicateAppendTest {
+    private static final ContainerConfig NO_BLOCK_CACHE =
+            ContainerConfig.DEFAULT.withMemory(new MemorySettings(1 << 30, 1 << 24, 1 << 24, 1 << 24, 1 << 24, 0));
+
+    @Test
+    void duplicateGetsItsOffsetAlthoughTheNextAppendAcknowledgesIt() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = appendTwiceAndCheckpoint(cluster, container);
+            List<Append> batch = List.of(
+                    writer.newAppend(2, "bb"),
+                    writer.newAppend(3, "ccc"),
+                    writer.newAppend(3, "ccc"),
+                    writer.newAppend(4, 3, Append.ANY_OFFSET, "d"),
+                    writer.newAppend(3, "ccc"));
+
+            assertThat(cluster.await(container.append(batch, () -> {})))
+                    .map(DuplicateAppendTest::getOffsetOrErrorCode)
+                    .containsExactly(1L, 3L, 3L, 6L, ErrorCode.SEQUENCE_TOO_OLD);
+        });
+    }
+
+    @Test
+    void stopDuringLookupRefusesOnlyTheDuplicate() {
+        runScenario(NO_BLOCK_CACHE, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = appendTwiceAndCheckpoint(cluster, container);
+            CompletableFuture<Void> release = holdReads(cluster, "/table/");
+            var outcomes = container.append(List.of(writer.newAppend(2, "bb"), writer.newAppend(3, "ccc")), () -> {});
+            cluster.sleepMillis(2000);
+            container.close();
+
+            assertThat(cluster.await(outcomes))
+                    .map(DuplicateAppendTest::getOffsetOrErrorCode)
+                    .containsExactly(ErrorCode.NOT_OWNER, 3L);
+            release.complete(null);
+            assertThat(cluster.append(cluster.openContainer("b"), writer.newAppend(2, "bb")))
+                    .isEqualTo(1);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SEQUENCE_TOO_OLD", "WRITER_FENCED", "SEGMENT_NOT_FOUND"})
+    void duplicateIsRefusedIfLaterRequestDropsItsOffsetBeforeTheLookup(ErrorCode expectedCode) {
+        runScenario(NO_BLOCK_CACHE, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = appendTwiceAndCheckpoint(cluster, container);
+            CompletableFuture<Void> release = holdReads(cluster, "/epoch/");
+            CompletableFuture<Long> duplicate = cluster.startAppend(container, writer.newAppend(2, "bb"));
+            cluster.sleepMillis(500);
+            cluster.clearFaults();
+            switch (expectedCode) {
+                case WRITER_FENCED -> cluster.openWriter(container, writer.segmentId(), writer.writerId());
+                case SEGMENT_NOT_FOUND -> cluster.await(container.deleteSegment(writer.segmentId()));
+                default -> cluster.append(container, writer.newAppend(3, 2, Append.ANY_OFFSET, "ccc"));
+            }
+            cluster.await(container.checkpointNow());
+            cluster.await(container.collectNow());
+            assertThat(duplicate).isNotDone();
+
+            release.complete(null);
+            cluster.assertFailure(expectedCode, duplicate);
+        });
+    }
+
+    private static Writer appendTwiceAndCheckpoint(TestCluster cluster, Container container) {
+        Writer writer = cluster.createSegment(container, "truck");
+        cluster.append(container, writer.newAppend(1, "a"));
+        cluster.append(container, writer.newAppend(2, "bb"));
+        cluster.await(container.checkpointNow());
+        cluster.sleepMillis(2000);
+        return writer;
+    }
+
+    private static CompletableFuture<Void> holdReads(TestCluster cluster, String keyPart) {
+        var release = new CompletableFuture<Void>();
+        cluster.injectFault(
+                request -> request.operation() == StoreRequest.Operation.READ
+                        && request.key().contains(keyPart),
+                new StoreFault.Hold(release));
+        return release;
+    }
+
+    private static Object getOffsetOrErrorCode(Outcome<Long> outcome) {
+        return outcome instanceof Outcome.Failure<Long> failure ? failure.code() : outcome.getOrThrow();
+    }
+}
