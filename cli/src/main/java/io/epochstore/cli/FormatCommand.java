@@ -2,8 +2,7 @@ package io.epochstore.cli;
 
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.core.layout.ClusterRecord;
-import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
@@ -48,9 +47,7 @@ final class FormatCommand implements Runnable {
         List<StoreUri> uris = store.parseUris();
         Environment environment = SystemEnvironment.create();
         try (S3Stores stores = S3Stores.open(uris, environment, ByteBufAllocator.DEFAULT, "format")) {
-            List<RetryingObjectStore> buckets = stores.getBuckets().stream()
-                    .map(bucket -> new RetryingObjectStore(bucket, environment, RetryPolicy.BOUNDED))
-                    .toList();
+            List<ObjectStore> buckets = stores.getRetryingBuckets();
             List<String> bucketNames = uris.stream().map(StoreUri::toString).toList();
             boolean formatted = buckets.getFirst().exists(ClusterRecord.KEY);
             ClusterRecord cluster = formatted && ifAbsent

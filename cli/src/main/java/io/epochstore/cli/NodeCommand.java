@@ -13,8 +13,6 @@ import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.objectstore.HedgePolicy;
 import io.epochstore.objectstore.HedgingObjectStore;
 import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
@@ -208,10 +206,7 @@ final class NodeCommand implements Callable<Integer> {
     }
 
     private ClusterRecord verifyStore(S3Stores stores, Environment environment) {
-        List<RetryingObjectStore> buckets = stores.getBuckets().stream()
-                .map(bucket -> new RetryingObjectStore(bucket, environment, RetryPolicy.BOUNDED))
-                .toList();
-        ClusterRecord cluster = ClusterRecord.loadAndVerify(buckets, environment.scheduler());
+        ClusterRecord cluster = ClusterRecord.loadAndVerify(stores.getRetryingBuckets(), environment.scheduler());
         List<String> findings = stores.findUnsafeSettings(ClusterRecord.KEY);
         checkArgument(
                 findings.isEmpty() || unsafeBucketAccepted,

@@ -5,15 +5,12 @@ import io.epochstore.core.fsck.StoredSegment;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.protocol.Routing;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 
 /**
  * The open buckets of a formatted cluster.
@@ -25,13 +22,10 @@ record ClusterStore(S3Stores stores, ObjectStore objects, ClusterRecord cluster,
     /** Connects to the store and reads its cluster record. */
     static ClusterStore open(StoreOption option, String clientName) {
         Environment environment = SystemEnvironment.create();
-        UnaryOperator<ObjectStore> addRetries =
-                objects -> new RetryingObjectStore(objects, environment, RetryPolicy.BOUNDED);
         S3Stores stores = S3Stores.open(option.parseUris(), environment, ByteBufAllocator.DEFAULT, clientName);
         try {
-            ClusterRecord cluster = ClusterRecord.load(
-                    stores.getBuckets().stream().map(addRetries).toList());
-            return new ClusterStore(stores, addRetries.apply(stores.getStore()), cluster, environment);
+            ClusterRecord cluster = ClusterRecord.load(stores.getRetryingBuckets());
+            return new ClusterStore(stores, stores.getRetryingStore(), cluster, environment);
         } catch (RuntimeException failure) {
             stores.close();
             throw failure;
@@ -39,8 +33,7 @@ record ClusterStore(S3Stores stores, ObjectStore objects, ClusterRecord cluster,
     }
 
     Optional<ClusterRecord> readIntent() {
-        return ClusterRecord.readIntent(
-                new RetryingObjectStore(stores.getBuckets().getFirst(), environment, RetryPolicy.BOUNDED));
+        return ClusterRecord.readIntent(stores.getRetryingBuckets().getFirst());
     }
 
     StoredSegment openSegment(String name) {

@@ -13,8 +13,6 @@ import io.epochstore.harness.workload.SegmentPlan;
 import io.epochstore.harness.workload.Workload;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
@@ -35,7 +33,7 @@ public final class BenchmarkStore implements AutoCloseable {
     public BenchmarkStore(String storeUri) {
         this.storeUri = storeUri;
         connections = S3Stores.open(StoreUri.parseList(storeUri), environment, ByteBufAllocator.DEFAULT, CLIENT_NAME);
-        objects = addRetries(connections.getStore());
+        objects = connections.getRetryingStore();
     }
 
     /** Returns the lowest epoch that the nodes of a run write, as opposed to the preloader. */
@@ -93,11 +91,6 @@ public final class BenchmarkStore implements AutoCloseable {
     }
 
     private ClusterRecord loadClusterRecord() {
-        return ClusterRecord.load(
-                connections.getBuckets().stream().map(this::addRetries).toList());
-    }
-
-    private ObjectStore addRetries(ObjectStore store) {
-        return new RetryingObjectStore(store, environment, RetryPolicy.BOUNDED);
+        return ClusterRecord.load(connections.getRetryingBuckets());
     }
 }

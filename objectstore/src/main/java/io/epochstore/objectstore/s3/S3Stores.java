@@ -1,6 +1,8 @@
 package io.epochstore.objectstore.s3;
 
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.RetryingObjectStore;
 import io.epochstore.objectstore.StripedObjectStore;
 import io.epochstore.objectstore.http.HttpTransport;
 import io.epochstore.runtime.Environment;
@@ -14,8 +16,8 @@ import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 /**
  * The connections to a cluster's buckets. Thread-safe.
  *
- * <p>The stores make a single attempt for each call. Credentials come from the AWS SDK's default provider chain, which
- * also refreshes them, or else from {@link LoopbackCredentials}.
+ * <p>Credentials come from the AWS SDK's default provider chain, which also refreshes them, or else from {@link
+ * LoopbackCredentials}.
  */
 public final class S3Stores implements AutoCloseable {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
@@ -78,14 +80,24 @@ public final class S3Stores implements AutoCloseable {
         return new S3Stores(uris, environment, eventLoops, allocator, clientName, () -> {});
     }
 
-    /** Returns the store that spreads keys over all buckets. */
+    /** Returns the store that spreads keys over all buckets. It makes a single attempt for each call. */
     public ObjectStore getStore() {
         return store;
     }
 
-    /** Returns each bucket by itself, in the order of the URIs. */
+    /** Returns each bucket by itself, in the order of the URIs. Each makes a single attempt for each call. */
     public List<ObjectStore> getBuckets() {
         return buckets;
+    }
+
+    /** Like {@link #getStore}, with the bounded retries that suit a command. */
+    public ObjectStore getRetryingStore() {
+        return addRetries(store);
+    }
+
+    /** Like {@link #getBuckets}, with the bounded retries that suit a command. */
+    public List<ObjectStore> getRetryingBuckets() {
+        return buckets.stream().map(this::addRetries).toList();
     }
 
     /**
@@ -108,5 +120,9 @@ public final class S3Stores implements AutoCloseable {
         clients.forEach(BucketClient::close);
         closeAction.run();
         credentials.close();
+    }
+
+    private ObjectStore addRetries(ObjectStore delegate) {
+        return new RetryingObjectStore(delegate, environment, RetryPolicy.BOUNDED);
     }
 }
