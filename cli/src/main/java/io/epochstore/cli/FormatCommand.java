@@ -19,7 +19,6 @@ import picocli.CommandLine.Spec;
 
 /** Writes the cluster record. */
 @Command(name = "format", description = "Create a cluster in the store. Deletes nothing, and is safe to run again.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class FormatCommand implements Runnable {
     @Spec
     private CommandSpec spec;

@@ -4,15 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import io.epochstore.cli.client.DrainCommand;
+import io.epochstore.cli.config.BucketOptions;
 import io.epochstore.cli.config.ContainerOptions;
 import io.epochstore.cli.config.ListenerOptions;
 import io.epochstore.cli.config.NodeSecurityOptions;
 import io.epochstore.cli.config.Quantities;
 import io.epochstore.cli.config.SettingsLoader;
 import io.epochstore.core.layout.ClusterRecord;
-import io.epochstore.objectstore.HedgePolicy;
-import io.epochstore.objectstore.HedgingObjectStore;
-import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
@@ -84,6 +82,9 @@ final class NodeCommand implements Callable<Integer> {
     @Mixin
     private ContainerOptions containers;
 
+    @Mixin
+    private BucketOptions buckets;
+
     @Option(names = "--port", description = "Port to listen on; 0 selects a free one.")
     private int port = 7400;
 
@@ -126,22 +127,6 @@ final class NodeCommand implements Callable<Integer> {
             description = "Concurrent calls on one connection.")
     private int maxStreamsPerConnection = ListenerLimits.DEFAULT.maxStreamsPerConnection();
 
-    @Option(
-            names = "--accept-unsafe-bucket",
-            description = "Start although a bucket setting loses data, leaks space or cannot be read.")
-    private boolean unsafeBucketAccepted;
-
-    // A short fixed delay lowers the 99th percentile of small reads, and of appends to a fast store, by about 6%. It is
-    // off because it adds about 5% to the requests. Set it where latency matters more than their cost. See
-    // journal/commit-latency.md.
-    @Option(
-            names = "--hedge-delay",
-            paramLabel = "DURATION",
-            converter = Quantities.DurationConverter.class,
-            description =
-                    "Repeat a log write or small store request that has taken this long; by default, 500 ms and four times the recent mean.")
-    private @Nullable Duration hedgeDelay;
-
     @Override
     public Integer call() throws IOException, InterruptedException {
         var settings = new SettingsLoader(command);
@@ -157,10 +142,10 @@ final class NodeCommand implements Callable<Integer> {
         CompletableFuture<Void> pretouched = CompletableFuture.runAsync(allocator::pretouchRegion);
         try (var eventLoops = new EventLoopPool("event-loop", eventLoopCount);
                 S3Stores stores = S3Stores.open(storeUris, environment, eventLoops, allocator, nodeId)) {
-            ClusterRecord cluster = verifyStore(stores, environment);
+            ClusterRecord cluster = buckets.verifyBuckets(stores, environment);
             pretouched.join();
-            Node node =
-                    Node.start(config, cluster, addHedging(stores.getBuckets(), environment), eventLoops, allocator);
+            Node node = Node.start(
+                    config, cluster, buckets.addHedging(stores.getBuckets(), environment), eventLoops, allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
             while (!node.awaitAdmission(ADMISSION_WARNING_INTERVAL)) {
@@ -195,25 +180,6 @@ final class NodeCommand implements Callable<Integer> {
                 security.createZooKeeperSecurity(identity, listener),
                 new ListenerLimits(maxConnections, maxStreamsPerConnection),
                 containers.createConfig());
-    }
-
-    private List<ObjectStore> addHedging(List<ObjectStore> buckets, Environment environment) {
-        Duration delay = hedgeDelay;
-        HedgePolicy policy = delay == null ? HedgePolicy.OUTLIERS : HedgePolicy.ofFixedDelay(delay);
-        return buckets.stream()
-                .<ObjectStore>map(bucket -> new HedgingObjectStore(bucket, environment, policy))
-                .toList();
-    }
-
-    private ClusterRecord verifyStore(S3Stores stores, Environment environment) {
-        ClusterRecord cluster = ClusterRecord.loadAndVerify(stores.getRetryingBuckets(), environment.scheduler());
-        List<String> findings = stores.findUnsafeSettings(ClusterRecord.KEY);
-        checkArgument(
-                findings.isEmpty() || unsafeBucketAccepted,
-                "%s; correct the bucket's settings or permissions, or pass --accept-unsafe-bucket",
-                String.join("; ", findings));
-        findings.forEach(finding -> LoggerFactory.getLogger(NodeCommand.class).warn("{}", finding));
-        return cluster;
     }
 
     private static @Nullable HostAndPort parseAddress(@Nullable String text) {

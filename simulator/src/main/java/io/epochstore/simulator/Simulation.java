@@ -93,10 +93,6 @@ public final class Simulation {
         return () -> events.remove(event);
     }
 
-    public long getSeed() {
-        return seed;
-    }
-
     /** Returns a new generator that is derived from the seed. */
     public RandomGenerator newRandom() {
         return random.split();

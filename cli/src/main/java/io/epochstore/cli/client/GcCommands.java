@@ -42,7 +42,7 @@ public final class GcCommands {
                     containerId,
                     nodeId,
                     garbageChunkCount,
-                    ClusterStatusFormatter.formatMegabytes(garbageBytes),
+                    TextTable.formatMegabytes(garbageBytes),
                     oldestGarbageAgeMillis / 1000,
                     collectedChunkCount,
                     markingPending ? "pending" : "done",
@@ -83,13 +83,10 @@ public final class GcCommands {
     }
 
     private static String formatSummary(Summary summary) {
-        String table = ClusterStatusFormatter.formatTable(
+        String table = TextTable.formatTable(
                 "CONTAINER NODE CHUNKS MB OLDEST_SECONDS COLLECTED MARKING RETENTION",
                 summary.containers().stream().map(Backlog::toRow));
         return "%s chunks (%s MB) await deletion\n\n%s"
-                .formatted(
-                        summary.garbageChunkCount(),
-                        ClusterStatusFormatter.formatMegabytes(summary.garbageBytes()),
-                        table);
+                .formatted(summary.garbageChunkCount(), TextTable.formatMegabytes(summary.garbageBytes()), table);
     }
 }

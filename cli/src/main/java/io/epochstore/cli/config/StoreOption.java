@@ -5,7 +5,6 @@ import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The {@code --store} option of the commands that access the object store directly. */
-@SuppressWarnings("NullAway.Init") // picocli sets the field.
 public final class StoreOption {
     @Option(
             names = "--store",

@@ -25,7 +25,6 @@ import picocli.CommandLine.Spec;
             "Check the store for gaps and for missing, corrupt and leaked objects.",
             "Needs no node and writes nothing. Exits with 7 if it finds a problem."
         })
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class FsckCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

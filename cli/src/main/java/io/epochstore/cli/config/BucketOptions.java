@@ -1,0 +1,54 @@
+package io.epochstore.cli.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.objectstore.HedgePolicy;
+import io.epochstore.objectstore.HedgingObjectStore;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.runtime.Environment;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** Which buckets a node accepts, and when it repeats a slow request to them. */
+public final class BucketOptions {
+    @Option(
+            names = "--accept-unsafe-bucket",
+            description = "Start although a bucket setting loses data, leaks space or cannot be read.")
+    private boolean unsafeBucketAccepted;
+
+    // A short fixed delay lowers the 99th percentile of small reads, and of appends to a fast store, by about 6%. It is
+    // off because it adds about 5% to the requests. Set it where latency matters more than their cost. See
+    // journal/commit-latency.md.
+    @Option(
+            names = "--hedge-delay",
+            paramLabel = "DURATION",
+            converter = Quantities.DurationConverter.class,
+            description =
+                    "Repeat a log write or small store request that has taken this long; by default, 500 ms and four times the recent mean.")
+    private @Nullable Duration hedgeDelay;
+
+    /** Returns the cluster record, or throws if a node must not serve from {@code stores}. Blocks. */
+    public ClusterRecord verifyBuckets(S3Stores stores, Environment environment) {
+        ClusterRecord cluster = ClusterRecord.loadAndVerify(stores.getRetryingBuckets(), environment.scheduler());
+        List<String> findings = stores.findUnsafeSettings(ClusterRecord.KEY);
+        checkArgument(
+                findings.isEmpty() || unsafeBucketAccepted,
+                "%s; correct the bucket's settings or permissions, or pass --accept-unsafe-bucket",
+                String.join("; ", findings));
+        findings.forEach(finding -> LoggerFactory.getLogger(BucketOptions.class).warn("{}", finding));
+        return cluster;
+    }
+
+    public List<ObjectStore> addHedging(List<ObjectStore> buckets, Environment environment) {
+        Duration delay = hedgeDelay;
+        HedgePolicy policy = delay == null ? HedgePolicy.OUTLIERS : HedgePolicy.ofFixedDelay(delay);
+        return buckets.stream()
+                .<ObjectStore>map(bucket -> new HedgingObjectStore(bucket, environment, policy))
+                .toList();
+    }
+}
