@@ -12,11 +12,16 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Runs a ZooKeeper server until the process is terminated. */
 @Command(name = "zookeeper", description = "Run a ZooKeeper server, standalone or as a member of an ensemble.")
 final class ZooKeeperCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command;
+
     @Mixin
     private ListenerOptions listener;
 
@@ -49,7 +54,7 @@ final class ZooKeeperCommand implements Callable<Integer> {
             ensemble.getOwnHost().ifPresent(listener::checkPlaintextPermitted);
         }
         try (EmbeddedZooKeeper server = EmbeddedZooKeeper.start(address, dataDirectory, ensemble, identity)) {
-            System.out.println("ready " + server.getAddress());
+            command.commandLine().getOut().println("ready " + server.getAddress());
             server.awaitTermination();
             throw new IOException("the ZooKeeper server on " + server.getAddress() + " stopped; see its log");
         }
