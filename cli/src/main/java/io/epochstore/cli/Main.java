@@ -10,6 +10,7 @@ import io.epochstore.cli.client.ClusterCommands;
 import io.epochstore.cli.client.ContainerCommands;
 import io.epochstore.cli.client.GcCommands;
 import io.epochstore.cli.client.SegmentCommands;
+import io.epochstore.cli.output.StandardOutput;
 import io.epochstore.cli.store.ExportCommand;
 import io.epochstore.cli.store.FsckCommand;
 import io.epochstore.cli.store.InspectCommand;
@@ -73,6 +74,7 @@ public final class Main {
         var commandLine = new CommandLine(new Main());
         commands.forEach(commandLine::addSubcommand);
         return commandLine
+                .setExecutionStrategy(Main::executeCommand)
                 .setExecutionExceptionHandler(new ErrorReporter())
                 .setParameterExceptionHandler(new ErrorReporter())
                 // Segment names and JSON are UTF-8 in every locale.
@@ -80,5 +82,15 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 // A segment name may start with @.
                 .setExpandAtFiles(false);
+    }
+
+    /** Runs the selected command, which does not succeed unless its whole output was written. */
+    private static int executeCommand(CommandLine.ParseResult arguments) {
+        int exitCode = new CommandLine.RunLast().execute(arguments);
+        CommandLine commandLine = arguments.commandSpec().commandLine();
+        if (exitCode == 0 && StandardOutput.hasFailed(commandLine.getOut())) {
+            throw new CommandLine.ExecutionException(commandLine, StandardOutput.FAILURE_MESSAGE);
+        }
+        return exitCode;
     }
 }

@@ -25,6 +25,7 @@ import java.io.InputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -271,7 +272,37 @@ class CommandEndToEndTest {
     }
 
     @Test
+    void commandFailsIfItsOutputCannotBeWritten() {
+        var output = new PrintWriter(Writer.nullWriter());
+        output.close();
+        var error = new StringWriter();
+
+        int exitCode = Main.createCommandLine()
+                .setOut(output)
+                .setErr(new PrintWriter(error))
+                .execute(
+                        "format",
+                        "--if-absent",
+                        "--containers=1",
+                        "--store",
+                        cluster.processes().getStoreUri());
+
+        assertThat(error.toString()).hasLineCount(1).contains("cannot write to standard output");
+        assertThat(exitCode).isEqualTo(ExitCodes.FAILURE);
+    }
+
+    @Test
     void nodeRefusesStoreThatAcceptsEveryPut() throws IOException {
+        runNodeOnStubStore(200).assertFailure(ExitCodes.FAILURE, "does not enforce create-if-absent");
+    }
+
+    @Test
+    void nodeRefusesBucketWhoseSettingsCannotBeRead() throws IOException {
+        runNodeOnStubStore(412).assertFailure(ExitCodes.INVALID_INPUT, "cannot check its settings: GET ?lifecycle");
+    }
+
+    /** The stub returns the cluster record for every key, and denies access to the bucket's settings. */
+    private static CommandResult runNodeOnStubStore(int putStatusCode) throws IOException {
         byte[] clusterRecord;
         try (S3Stores stores = S3Stores.open(
                 StoreUri.parseList(cluster.processes().getStoreUri()),
@@ -287,7 +318,9 @@ class CommandEndToEndTest {
                     try (exchange) {
                         exchange.getRequestBody().readAllBytes();
                         if (exchange.getRequestMethod().equals("PUT")) {
-                            exchange.sendResponseHeaders(200, -1);
+                            exchange.sendResponseHeaders(putStatusCode, -1);
+                        } else if (exchange.getRequestURI().getQuery() != null) {
+                            exchange.sendResponseHeaders(403, -1);
                         } else {
                             exchange.sendResponseHeaders(200, clusterRecord.length);
                             exchange.getResponseBody().write(clusterRecord);
@@ -296,9 +329,8 @@ class CommandEndToEndTest {
                 });
         store.start();
         try {
-            runNode("s3://bucket?endpoint=http://127.0.0.1:"
-                            + store.getAddress().getPort())
-                    .assertFailure(ExitCodes.FAILURE, "does not enforce create-if-absent");
+            return runNode("s3://bucket?endpoint=http://127.0.0.1:"
+                    + store.getAddress().getPort());
         } finally {
             store.stop(0);
         }

@@ -1,5 +1,7 @@
 package io.epochstore.cli.output;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -27,7 +29,7 @@ public final class ResultPrinter {
     public void printResult(Object value, String text) {
         PrintWriter output = command.commandLine().getOut();
         output.println(json ? Json.MAPPER.valueToTree(value).toString() : text);
-        StandardOutput.checkWritten(output);
+        checkState(!StandardOutput.hasFailed(output), StandardOutput.FAILURE_MESSAGE);
     }
 
     /** Returns all fields of {@code message}. Unlike protobuf's own JSON mapping, it keeps 64-bit integers as numbers. */

@@ -8,6 +8,8 @@ import java.io.PrintWriter;
 
 /** Writes to standard output and reports the errors that {@link System#out} suppresses, such as a full disk. */
 public final class StandardOutput {
+    public static final String FAILURE_MESSAGE = "cannot write to standard output";
+
     private StandardOutput() {}
 
     public static void writeBytes(ByteString data) {
@@ -31,11 +33,11 @@ public final class StandardOutput {
 
     private static void writeRange(byte[] bytes, int offset, int length) {
         System.out.write(bytes, offset, length);
-        checkState(!System.out.checkError(), "cannot write to standard output");
+        checkState(!System.out.checkError(), FAILURE_MESSAGE);
     }
 
-    /** Flushes {@code writer}, which may wrap standard output, and throws if either has failed. */
-    static void checkWritten(PrintWriter writer) {
-        checkState(!writer.checkError() && !System.out.checkError(), "cannot write to standard output");
+    /** Flushes {@code writer}, which may wrap standard output, and returns whether a write to either has failed. */
+    public static boolean hasFailed(PrintWriter writer) {
+        return writer.checkError() || System.out.checkError();
     }
 }
