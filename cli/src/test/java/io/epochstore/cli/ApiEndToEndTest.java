@@ -7,6 +7,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.AdminClient;
 import io.epochstore.client.AppendResult;
+import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.RetentionPolicy;
@@ -40,6 +41,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -102,6 +104,26 @@ class ApiEndToEndTest {
     }
 
     @Test
+    void retentionUpdateKeepsALimitThatWasSetAfterItsRead() {
+        var concurrentChangeApplied = new AtomicBoolean();
+        try (EpochstoreClient updater =
+                EpochstoreClient.connect(new ClientConfig(cluster.processes().getNodeAddresses()))) {
+            SegmentInfo updated = updater.updateRetention(segmentId, current -> {
+                        if (!concurrentChangeApplied.getAndSet(true)) {
+                            client.setRetention(segmentId, RetentionPolicy.ofMaxAge(Duration.ofDays(730)))
+                                    .join();
+                        }
+                        return new RetentionPolicy(current.maxAgeMillis(), 1000);
+                    })
+                    .join();
+
+            assertThat(updated.retention())
+                    .isEqualTo(new RetentionPolicy(Duration.ofDays(730).toMillis(), 1000));
+            assertThat(client.getSegmentInfo(segmentId).join()).isEqualTo(updated);
+        }
+    }
+
+    @Test
     void deletedSegmentIsDistinctFromItsRecreatedName() {
         Subscription subscription = client.subscribe(segmentId, 0, (offset, data) -> {});
         assertRefused(client.createSegment(name), ErrorReason.SEGMENT_EXISTS);
@@ -121,6 +143,7 @@ class ApiEndToEndTest {
                         client.sealSegment(segmentId),
                         client.truncateSegment(segmentId, 0),
                         client.findOffset(segmentId, Instant.EPOCH),
+                        client.updateRetention(segmentId, policy -> policy),
                         client.setRetention(segmentId, RetentionPolicy.KEEP_ALL))
                 .forEach(request -> assertRefused(request, ErrorReason.SEGMENT_NOT_FOUND));
     }

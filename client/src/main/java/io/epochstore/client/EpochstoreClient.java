@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -188,6 +189,22 @@ public final class EpochstoreClient implements AutoCloseable {
                 .setRetention(retention.toMessage())
                 .build();
         return requestSegment(locateSegment(segmentId), SET_RETENTION, request);
+    }
+
+    /**
+     * Replaces the retention policy of a segment with the result of {@code updateFunction}, without undoing a concurrent
+     * change. The function runs on the callback thread, and again after each such change, so it must be idempotent. Fails with
+     * {@link ErrorReason#VERSION_MISMATCH} under continuous contention, and otherwise as {@link #setRetention} does.
+     */
+    public CompletableFuture<SegmentInfo> updateRetention(
+            long segmentId, UnaryOperator<RetentionPolicy> updateFunction) {
+        return new RetentionUpdate(
+                        segmentId,
+                        () -> getSegmentInfo(segmentId)
+                                .thenApply(SegmentInfo::retention)
+                                .thenApply(updateFunction),
+                        (method, request) -> sendRequest(locateSegment(segmentId), method, request))
+                .start();
     }
 
     /** Deletes a segment and frees its name. Succeeds also if the segment is already deleted. */

@@ -184,12 +184,14 @@ public final class SegmentCommands {
         checkArgument(!keepAll || retention.isEmpty(), "--keep-all excludes --max-age and --max-size");
         try (EpochstoreClient client = connection.connectClient()) {
             SegmentInfo segment = name.getInfo(client);
-            RetentionPolicy policy = keepAll ? RetentionPolicy.KEEP_ALL : retention.applyLimits(segment.retention());
-            printSegment(
-                    printer,
-                    policy.equals(segment.retention())
-                            ? segment
-                            : client.setRetention(segment.segmentId(), policy).join());
+            if (keepAll) {
+                segment = client.setRetention(segment.segmentId(), RetentionPolicy.KEEP_ALL)
+                        .join();
+            } else if (!retention.isEmpty()) {
+                segment = client.updateRetention(segment.segmentId(), retention::applyLimits)
+                        .join();
+            }
+            printSegment(printer, segment);
         }
     }
 
