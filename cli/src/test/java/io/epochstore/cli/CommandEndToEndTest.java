@@ -129,6 +129,7 @@ class CommandEndToEndTest {
         "segment create NAME, 4, exists",
         "segment create a\tb, 2, U+0009",
         "segment create a\uFFFDb, 2, locale",
+        "segment list --prefix a\uFFFD, 2, locale",
         "segment append absent, 3, absent",
         "segment append NAME absent.bin, 1, no such file: absent.bin",
         "segment append NAME ., 2, directory",

@@ -145,7 +145,7 @@ public final class SegmentCommands {
             @Mixin ConnectionOptions connection,
             @Mixin ResultPrinter printer) {
         try (EpochstoreClient client = connection.connectClient()) {
-            client.listSegments(Objects.requireNonNullElse(prefix, ""))
+            client.listSegments(SegmentName.requireDecoded(Objects.requireNonNullElse(prefix, "")))
                     .forEach(segment -> printSegment(printer, segment));
         }
     }

@@ -13,13 +13,20 @@ public final class SegmentName {
     @Parameters(index = "0", paramLabel = "NAME", description = "The segment's name.")
     private String name;
 
-    public String getName() {
-        // The JVM replaces each argument byte that the locale cannot decode, which would merge different names.
+    /**
+     * Returns {@code argument}, a name or a prefix of one, unless the JVM has replaced a byte of it that the locale
+     * cannot decode. That would merge different names.
+     */
+    public static String requireDecoded(String argument) {
         checkArgument(
-                name.indexOf(REPLACEMENT_CHARACTER) < 0,
+                argument.indexOf(REPLACEMENT_CHARACTER) < 0,
                 "segment name is not valid in the locale's encoding %s; set LC_ALL=C.UTF-8",
                 System.getProperty("native.encoding"));
-        return name;
+        return argument;
+    }
+
+    public String getName() {
+        return requireDecoded(name);
     }
 
     public SegmentInfo getInfo(EpochstoreClient client) {
