@@ -42,7 +42,7 @@ final class ClockFaults {
     }
 
     /** Suspends the machine of {@code node}, if this run has suspensions. Its wall clock may be set when it resumes. */
-    void suspendMachine(Node node) {
+    void suspendMachine(Node node, Runnable onResumed) {
         SimulatedProcess process = node.process();
         if (!suspendsMachines || process.isPaused()) {
             return;
@@ -50,6 +50,7 @@ final class ClockFaults {
         process.suspend();
         run.simulation().schedule(run.choices().drawElement(SUSPENSIONS), () -> {
             process.resume();
+            onResumed.run();
             run.history().countIf(!process.isKilled(), RarePath.MACHINE_RESUMED);
             if (ended || run.choices().drawOneIn(3)) {
                 process.setClockSkew(Duration.ZERO);

@@ -76,7 +76,7 @@ final class RandomFaults {
                     createAbandonedSeal(assigned);
                 }
                 if (choices.drawOneIn(STEPS_PER_SUSPENSION)) {
-                    clocks.suspendMachine(assigned.node());
+                    clocks.suspendMachine(assigned.node(), () -> delayRequests(assigned.node()));
                 }
             }
             if (choices.drawOneIn(stepsPerClockFault)) {
@@ -95,6 +95,15 @@ final class RandomFaults {
     /** A suspended owner usually keeps its container, so that it commits when it resumes. */
     private static int getStepsPerFailover(Instance owner) {
         return owner.node().process().isSuspended() ? 100 : 3;
+    }
+
+    /** Lets a resumed node write several log chunks before a response corrects its estimate of the store's time. */
+    private void delayRequests(Node node) {
+        Duration delay = choices.drawDuration(100, 1500);
+        outages.add(new Outage(
+                request -> request.clientName().equals(node.process().getName()),
+                new StoreFault.Delay(delay),
+                simulation.getTimeMillis() + delay.toMillis()));
     }
 
     /** Leaves what a contender leaves if it dies while it seals ahead: a seal above slots that the owner can still write. */
