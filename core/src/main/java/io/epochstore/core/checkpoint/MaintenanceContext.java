@@ -2,9 +2,12 @@ package io.epochstore.core.checkpoint;
 
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The dependencies of one epoch's background work. Thread-safe.
@@ -12,6 +15,8 @@ import java.util.function.Consumer;
  * @param environment its scheduler is cancelled when the epoch ends
  */
 public record MaintenanceContext(MaintenanceHost host, ContainerStore store, Environment environment) {
+    private static final int MAX_CONCURRENT_LOOKUPS = 16;
+
     public Scheduler getScheduler() {
         return environment.scheduler();
     }
@@ -19,6 +24,11 @@ public record MaintenanceContext(MaintenanceHost host, ContainerStore store, Env
     /** Returns the store's time, or the node's before the first response. For scheduling and metrics, never for expiry. */
     public long getTimeMillis() {
         return store.objects().estimateTimeMillis().orElseGet(environment.clock()::currentTimeMillis);
+    }
+
+    /** Applies the blocking {@code lookup} to a few of {@code keys} at a time, and returns the results in their order. */
+    public <K, V> List<V> lookUpInParallel(String taskName, List<K> keys, Function<K, V> lookup) {
+        return Parallel.map(getScheduler(), taskName, MAX_CONCURRENT_LOOKUPS, keys, lookup);
     }
 
     /** Like {@link MaintenanceHost#submit}, for a {@code body} without a result. */

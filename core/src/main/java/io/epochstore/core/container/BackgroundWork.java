@@ -1,21 +1,38 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.GcStatus;
+import io.epochstore.core.audit.Auditor;
 import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.MaintenanceHost;
 import io.epochstore.core.compaction.CompactionBacklog;
 import io.epochstore.core.compaction.Compactor;
 import io.epochstore.core.epoch.EpochContext;
-import io.epochstore.core.gc.GarbageCollection;
+import io.epochstore.core.gc.Collector;
+import io.epochstore.core.gc.GarbageBacklog;
+import io.epochstore.core.gc.GcSettings;
+import io.epochstore.core.gc.Marker;
 import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.retention.ExpiryClock;
+import io.epochstore.core.retention.RetentionEnforcer;
+import io.epochstore.core.retention.WriterExpirer;
 import io.epochstore.core.segment.LiveChunk;
 import java.util.List;
 
-/** Compaction and garbage collection of one epoch. Thread-safe; the methods that end in "Now" block. */
+/**
+ * The background jobs of one epoch. Thread-safe; the methods that end in "Now" block.
+ *
+ * <p>Each job has its own task and communicates with the next only through durable state: retention truncates segments;
+ * compaction, the marker and the auditor mark chunks; and the collector deletes them.
+ */
 final class BackgroundWork {
     private final MaintenanceContext context;
     private final Compactor compactor;
-    private final GarbageCollection garbageCollection;
+    private final RetentionEnforcer retention;
+    private final WriterExpirer writerExpirer;
+    private final Marker marker;
+    private final Collector collector;
+    private final Auditor auditor;
 
     BackgroundWork(NodeResources node, EpochContext epoch, MaintenanceHost host, boolean retentionPaused) {
         this.context = new MaintenanceContext(host, epoch.store(), epoch.environment());
@@ -24,17 +41,27 @@ final class BackgroundWork {
                 node.allocator(),
                 node.compactionBudget(),
                 node.config().compaction());
-        this.garbageCollection =
-                new GarbageCollection(context, node.config().gc(), node.deletionPacer(), retentionPaused);
+        GcSettings settings = node.config().gc();
+        var clock = new ExpiryClock(context, settings.maxClockSkew());
+        this.retention = new RetentionEnforcer(context, settings, clock, retentionPaused);
+        this.writerExpirer = new WriterExpirer(context, settings, clock);
+        this.collector = new Collector(context, settings, node.deletionPacer());
+        this.marker = new Marker(context, settings, collector::updateBacklog);
+        this.auditor = new Auditor(context, settings);
     }
 
     void start() {
         compactor.start();
-        garbageCollection.start();
+        retention.start();
+        writerExpirer.start();
+        marker.start();
+        collector.start();
+        auditor.start();
     }
 
+    /** Observes a log chunk, so that the status reflects truncations that await a checkpoint. Call it in log order. */
     void onCommitted(LiveChunk chunk) {
-        garbageCollection.onCommitted(chunk.getHeader());
+        marker.onCommitted(chunk.getHeader());
     }
 
     void checkpointNow() {
@@ -46,16 +73,19 @@ final class BackgroundWork {
     }
 
     void collectNow() {
-        garbageCollection.collectNow();
+        checkpointNow();
+        marker.markAll();
+        collector.collectAll();
     }
 
     void auditNow(long minimumEpoch) {
-        garbageCollection.auditNow(minimumEpoch);
+        auditor.auditEpochs(minimumEpoch);
+        collector.collectAll();
     }
 
     /** Blocks until no truncation is in progress. */
     void setRetentionPaused(boolean paused) {
-        garbageCollection.setRetentionPaused(paused);
+        retention.setPaused(paused);
     }
 
     ContainerStatus.Backlog getBacklog(List<LiveChunk> log, JournalState journal) {
@@ -69,7 +99,18 @@ final class BackgroundWork {
                 packs.packCount(),
                 packs.packedBytes(),
                 packs.packCount() == 0 ? 0 : getAgeMillis(packs.oldestCreateTimeMillis()),
-                garbageCollection.getStatus());
+                getGcStatus());
+    }
+
+    private GcStatus getGcStatus() {
+        GarbageBacklog garbage = collector.getBacklog();
+        return new GcStatus(
+                garbage.chunkCount(),
+                garbage.sizeBytes(),
+                garbage.chunkCount() == 0 ? 0 : getAgeMillis(garbage.oldestMarkTimeMillis()),
+                collector.getCollectedCount(),
+                marker.hasPendingMarks(),
+                retention.isPaused());
     }
 
     private long getAgeMillis(long timeMillis) {

@@ -1,8 +1,8 @@
 package io.epochstore.core.fsck;
 
+import io.epochstore.core.audit.KeyClassifier;
+import io.epochstore.core.audit.KeyStatus;
 import io.epochstore.core.fsck.Findings.Total;
-import io.epochstore.core.gc.KeyClassifier;
-import io.epochstore.core.gc.KeyStatus;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.Format;

@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>It has one DELETE request in flight, whose size and time the node's {@link DeletionPacer} sets. At the first failure
  * it records the confirmed deletions and backs off.
  */
-final class Collector {
+public final class Collector {
     /** Ends {@link #collectAll} on a container whose appends keep producing garbage. */
     private static final int MAX_FOLLOW_UP_BATCHES = 8;
 
@@ -54,14 +54,14 @@ final class Collector {
     /** A batch is {@code complete} if repeating it would delete no further key. */
     private record DeletionOutcome(boolean complete, Optional<ObjectStoreException> failure) {}
 
-    Collector(MaintenanceContext context, GcSettings settings, DeletionPacer pacer) {
+    public Collector(MaintenanceContext context, GcSettings settings, DeletionPacer pacer) {
         this.context = context;
         this.settings = settings;
         this.pacer = pacer;
         this.loop = new MaintenanceLoop("collection", context);
     }
 
-    void start() {
+    public void start() {
         loop.start(this::runPass);
     }
 
@@ -70,7 +70,7 @@ final class Collector {
      *
      * @throws ObjectStoreException if the store rejects a deletion or keeps failing
      */
-    void collectAll() {
+    public void collectAll() {
         loop.runExclusively(() -> {
             long endCount = collectedCount.get() + updateBacklog().chunkCount();
             int followUpCount = 0;
@@ -82,11 +82,11 @@ final class Collector {
         });
     }
 
-    GarbageBacklog getBacklog() {
+    public GarbageBacklog getBacklog() {
         return backlog;
     }
 
-    long getCollectedCount() {
+    public long getCollectedCount() {
         return collectedCount.get();
     }
 
@@ -188,7 +188,7 @@ final class Collector {
     }
 
     /** Measures the backlog that {@link #getBacklog} reports. Blocks. */
-    GarbageBacklog updateBacklog() {
+    public GarbageBacklog updateBacklog() {
         GarbageBacklog measured = context.host().readDurable(GarbageBacklog::measureBacklog);
         backlog = measured;
         return measured;

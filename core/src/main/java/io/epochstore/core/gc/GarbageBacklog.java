@@ -7,7 +7,7 @@ import io.epochstore.core.metadata.GarbageRow;
 import io.epochstore.core.metadata.MetadataView;
 
 /** The totals of the marks in the journal and the tables. {@code oldestMarkTimeMillis} is meaningless without chunks. */
-record GarbageBacklog(long chunkCount, long sizeBytes, long oldestMarkTimeMillis) {
+public record GarbageBacklog(long chunkCount, long sizeBytes, long oldestMarkTimeMillis) {
     static final GarbageBacklog EMPTY = new GarbageBacklog(0, 0, Long.MAX_VALUE);
 
     /** Computes the totals from a constant number of rows. Blocks. */

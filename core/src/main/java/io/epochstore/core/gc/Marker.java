@@ -9,14 +9,13 @@ import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogOperation;
 import io.epochstore.core.metadata.MetadataBatch;
 import io.epochstore.core.metadata.MetadataView;
-import io.epochstore.runtime.Parallel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Cycles through the truncated and deleted segments, and commits one {@link MarkingBatch} at a time. Thread-safe. */
-final class Marker {
+public final class Marker {
     /** Each segment can cost serial table reads, and a batch must fit in a brief epoch. */
     private static final int MAX_BATCH_SEGMENTS = 256;
 
@@ -36,7 +35,7 @@ final class Marker {
     private long nextSegmentId;
 
     /** Creates a marker that calls {@code onMarked}, which may block, when a batch is durable. */
-    Marker(MaintenanceContext context, GcSettings settings, Runnable onMarked) {
+    public Marker(MaintenanceContext context, GcSettings settings, Runnable onMarked) {
         this.onMarked = onMarked;
         this.context = context;
         this.settings = settings;
@@ -44,12 +43,12 @@ final class Marker {
         this.sweepVersion = context.host().getDurableVersion().journal();
     }
 
-    void start() {
+    public void start() {
         loop.start(() -> markBatch() ? Duration.ZERO : settings.interval());
     }
 
     /** Blocks until every truncation and deletion that is in the tables now is marked. */
-    void markAll() {
+    public void markAll() {
         loop.runExclusively(() -> {
             nextSegmentId = 0;
             boolean hasMore;
@@ -59,7 +58,7 @@ final class Marker {
         });
     }
 
-    void onCommitted(LogHeader header) {
+    public void onCommitted(LogHeader header) {
         for (LogOperation operation : header.getControlOperations()) {
             if (operation instanceof LogOperation.TruncateSegment || operation instanceof LogOperation.DeleteSegment) {
                 lastRemovalChunk = header.key();
@@ -67,7 +66,7 @@ final class Marker {
         }
     }
 
-    boolean hasPendingMarks() {
+    public boolean hasPendingMarks() {
         LogKey removalChunk = lastRemovalChunk;
         return (removalChunk != null && sweepVersion.isLiveLog(removalChunk)) || pendingMarks;
     }
@@ -107,10 +106,8 @@ final class Marker {
 
     /** Marks in a batch that is discarded. That fills the block cache: a table read in the transaction delays checkpoints. */
     private int runDryRun(MetadataView rows, List<Long> segmentIds) {
-        Parallel.map(
-                context.getScheduler(),
+        context.lookUpInParallel(
                 "marking-prefetch",
-                Sweeps.MAX_CONCURRENT_LOOKUPS,
                 segmentIds,
                 segmentId -> rows.getSegment(segmentId)
                         .flatMap(_ -> rows.findExtent(

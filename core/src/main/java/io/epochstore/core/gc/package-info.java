@@ -1,4 +1,7 @@
-/** Retention, marking, collection and the audit. {@link io.epochstore.core.gc.GarbageCollection} is the entry point. */
+/**
+ * Mark, then collect. {@link io.epochstore.core.gc.Marker} turns truncated and deleted extents into durable marks, and
+ * {@link io.epochstore.core.gc.Collector} deletes the marked chunks.
+ */
 @NullMarked
 package io.epochstore.core.gc;
 

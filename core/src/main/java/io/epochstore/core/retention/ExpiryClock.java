@@ -1,4 +1,4 @@
-package io.epochstore.core.gc;
+package io.epochstore.core.retention;
 
 import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.segment.LiveChunk;
@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides what is old enough to delete, from two independent clocks, so that one wrong clock deletes nothing. Thread-safe. */
-final class ExpiryClock {
+public final class ExpiryClock {
     private static final Logger LOGGER = LoggerFactory.getLogger(ExpiryClock.class);
 
     /** How early a commit time outside all suspect intervals can be. */
@@ -21,7 +21,7 @@ final class ExpiryClock {
     private final Duration maxSkew;
     private final AtomicBoolean skewed = new AtomicBoolean();
 
-    ExpiryClock(MaintenanceContext context, Duration maxSkew) {
+    public ExpiryClock(MaintenanceContext context, Duration maxSkew) {
         this.context = context;
         this.maxSkew = maxSkew;
     }

@@ -1,4 +1,4 @@
-package io.epochstore.core.gc;
+package io.epochstore.core.audit;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;

@@ -1,10 +1,11 @@
-package io.epochstore.core.gc;
+package io.epochstore.core.audit;
 
+import io.epochstore.core.audit.AuditState.Rotation;
+import io.epochstore.core.audit.AuditState.Stage;
 import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.checkpoint.Urgency;
-import io.epochstore.core.gc.AuditState.Rotation;
-import io.epochstore.core.gc.AuditState.Stage;
+import io.epochstore.core.gc.GcSettings;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.Format;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The schedule and the cursor are durable and follow the store's clock, so takeovers neither reset nor delay them.
  */
-final class Auditor {
+public final class Auditor {
     private static final int MAX_CONCURRENT_EPOCHS = 8;
     private static final int ROTATION_PAGES_PER_STEP = 2;
 
@@ -34,19 +35,19 @@ final class Auditor {
     private final OrphanScanner scanner;
     private final MaintenanceLoop loop;
 
-    Auditor(MaintenanceContext context, GcSettings settings) {
+    public Auditor(MaintenanceContext context, GcSettings settings) {
         this.context = context;
         this.settings = settings;
         this.scanner = new OrphanScanner(context);
         this.loop = new MaintenanceLoop("audit", context);
     }
 
-    void start() {
+    public void start() {
         loop.start(this::runPass);
     }
 
     /** Lists all epochs from {@code minimumEpoch} on, without pacing, and blocks until their orphans are marked. */
-    void auditEpochs(long minimumEpoch) {
+    public void auditEpochs(long minimumEpoch) {
         loop.runExclusively(() -> {
             if (minimumEpoch <= Format.FIRST_EPOCH) {
                 scanner.auditPrefix(formatContainerPrefix());

@@ -1,4 +1,4 @@
-package io.epochstore.core.gc;
+package io.epochstore.core.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package io.epochstore.core.gc;
+package io.epochstore.core.audit;
 
 import com.google.common.base.CharMatcher;
 import io.epochstore.core.checkpoint.MaintenanceContext;
@@ -48,12 +48,8 @@ final class OrphanScanner {
                 .filter(key -> key instanceof SegmentChunkKey && key.epoch() == epoch)
                 .map(ChunkKey::format)
                 .toList();
-        List<Optional<String>> storedKeys = Parallel.map(
-                context.getScheduler(),
-                "audit-probe",
-                Sweeps.MAX_CONCURRENT_LOOKUPS,
-                intendedKeys,
-                key -> Optional.of(key).filter(store.objects()::exists));
+        List<Optional<String>> storedKeys = context.lookUpInParallel(
+                "audit-probe", intendedKeys, key -> Optional.of(key).filter(store.objects()::exists));
         markOrphans(storedKeys.stream().flatMap(Optional::stream).toList());
     }
 
@@ -87,12 +83,7 @@ final class OrphanScanner {
     private void markOrphans(List<String> storedKeys) {
         List<KeyStatus> statuses = context.host().readDurable(version -> {
             var classifier = new KeyClassifier(store, version.journal(), version.metadata());
-            return Parallel.map(
-                    context.getScheduler(),
-                    "audit-classify",
-                    Sweeps.MAX_CONCURRENT_LOOKUPS,
-                    storedKeys,
-                    classifier::classifyKey);
+            return context.lookUpInParallel("audit-classify", storedKeys, classifier::classifyKey);
         });
         List<String> unknownKeys = selectKeys(storedKeys, statuses, KeyStatus.UNKNOWN);
         if (!unknownKeys.isEmpty()) {

@@ -1,13 +1,13 @@
-package io.epochstore.core.gc;
+package io.epochstore.core.retention;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.MaintenanceLoop;
+import io.epochstore.core.gc.GcSettings;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.metadata.SegmentRow;
 import io.epochstore.core.metadata.TimeIndex;
-import io.epochstore.runtime.Parallel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>It truncates only at samples of the extents' time indexes, rounding toward keeping more. These are append
  * boundaries with exact commit times, so no append is split and no byte is removed early.
  */
-final class RetentionEnforcer {
+public final class RetentionEnforcer {
     private static final int MAX_CACHED_SEGMENTS = 100_000;
 
     private final MaintenanceContext context;
@@ -42,7 +42,7 @@ final class RetentionEnforcer {
     /** Confined to the loop; empty before the first pass. */
     private OptionalLong nextSegmentId = OptionalLong.empty();
 
-    RetentionEnforcer(MaintenanceContext context, GcSettings settings, ExpiryClock clock, boolean paused) {
+    public RetentionEnforcer(MaintenanceContext context, GcSettings settings, ExpiryClock clock, boolean paused) {
         this.context = context;
         this.settings = settings;
         this.clock = clock;
@@ -50,15 +50,15 @@ final class RetentionEnforcer {
         this.loop = new MaintenanceLoop("retention", context);
     }
 
-    void start() {
+    public void start() {
         loop.start(this::runPass);
     }
 
-    void setPaused(boolean newPaused) {
+    public void setPaused(boolean newPaused) {
         loop.runExclusively(() -> paused = newPaused);
     }
 
-    boolean isPaused() {
+    public boolean isPaused() {
         return paused || clock.isSkewed();
     }
 
@@ -87,10 +87,8 @@ final class RetentionEnforcer {
 
     private void truncateSegments(List<SegmentRow> segments, long timeMillis) {
         List<Long> offsets = context.host()
-                .readDurable(version -> Parallel.map(
-                        context.getScheduler(),
+                .readDurable(version -> context.lookUpInParallel(
                         "retention-lookup",
-                        Sweeps.MAX_CONCURRENT_LOOKUPS,
                         segments,
                         segment -> Math.max(
                                 findSizeLimitOffset(version.metadata(), segment),

@@ -1,6 +1,7 @@
-package io.epochstore.core.gc;
+package io.epochstore.core.audit;
 
 import com.google.common.base.Strings;
+import io.epochstore.core.gc.GcSettings;
 import io.epochstore.core.layout.BinaryReader;
 import io.epochstore.core.layout.BinaryWriter;
 import java.util.List;

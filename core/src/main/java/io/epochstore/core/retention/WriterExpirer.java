@@ -1,10 +1,11 @@
-package io.epochstore.core.gc;
+package io.epochstore.core.retention;
 
 import com.google.common.collect.Comparators;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.checkpoint.Urgency;
+import io.epochstore.core.gc.GcSettings;
 import io.epochstore.core.metadata.MetadataBatch;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.metadata.WriterRow;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Removes the rows of writers that are idle and whose last append is truncated. The second condition means that a retry
  * can never duplicate a retained append, however late it comes. Thread-safe.
  */
-final class WriterExpirer {
+public final class WriterExpirer {
     /** The number of sweeps per idle timeout: about one an hour at the default of seven days. */
     private static final int SWEEPS_PER_TIMEOUT = 168;
 
@@ -33,14 +34,14 @@ final class WriterExpirer {
     /** Confined to the loop; null before the first pass. */
     private @Nullable WriterKey nextKey;
 
-    WriterExpirer(MaintenanceContext context, GcSettings settings, ExpiryClock clock) {
+    public WriterExpirer(MaintenanceContext context, GcSettings settings, ExpiryClock clock) {
         this.context = context;
         this.settings = settings;
         this.clock = clock;
         this.loop = new MaintenanceLoop("writer-expiry", context);
     }
 
-    void start() {
+    public void start() {
         loop.start(this::runPass);
     }
 

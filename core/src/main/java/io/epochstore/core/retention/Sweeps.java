@@ -1,4 +1,4 @@
-package io.epochstore.core.gc;
+package io.epochstore.core.retention;
 
 import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.layout.Format;
@@ -6,9 +6,6 @@ import io.epochstore.core.metadata.Counter;
 
 /** What the jobs that cycle through all segments share. */
 final class Sweeps {
-    /** The most table lookups that one job runs at a time. */
-    static final int MAX_CONCURRENT_LOOKUPS = 16;
-
     private Sweeps() {}
 
     /**

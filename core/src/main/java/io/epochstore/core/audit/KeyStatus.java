@@ -1,4 +1,4 @@
-package io.epochstore.core.gc;
+package io.epochstore.core.audit;
 
 /** What one version of a container's metadata says about a listed key. */
 public enum KeyStatus {
