@@ -31,7 +31,7 @@ class ArchitectureTest {
             List.of("segment"),
             List.of("commit", "checkpoint", "read"),
             List.of("command", "query", "tail", "compaction", "gc"),
-            List.of("retention", "audit"),
+            List.of("retention", "audit", "inspect"),
             List.of("container", "fsck"));
 
     /** Calls that the simulator cannot control. */

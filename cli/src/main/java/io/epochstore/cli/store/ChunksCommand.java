@@ -3,7 +3,7 @@ package io.epochstore.cli.store;
 import io.epochstore.cli.config.SegmentName;
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.cli.output.ResultPrinter;
-import io.epochstore.core.fsck.StoredRange;
+import io.epochstore.core.inspect.StoredRange;
 import io.epochstore.core.layout.ObjectKind;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

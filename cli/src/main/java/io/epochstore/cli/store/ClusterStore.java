@@ -1,7 +1,7 @@
 package io.epochstore.cli.store;
 
 import io.epochstore.cli.config.StoreOption;
-import io.epochstore.core.fsck.StoredSegment;
+import io.epochstore.core.inspect.StoredSegment;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.objectstore.ObjectStore;

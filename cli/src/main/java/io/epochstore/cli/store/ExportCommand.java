@@ -8,8 +8,8 @@ import io.epochstore.cli.config.StoreOption;
 import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.cli.output.StandardOutput;
-import io.epochstore.core.fsck.FsckReport;
-import io.epochstore.core.fsck.StoredSegment;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.inspect.StoredSegment;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -76,7 +76,7 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     private Summary exportSegment(StoredSegment source) throws IOException {
-        FsckReport.Segment segment = source.getSegment();
+        SegmentInfo segment = source.getSegment();
         long startOffset = Objects.requireNonNullElse(offset, segment.startOffset());
         source.checkOffset(startOffset);
         long length = Math.min(Objects.requireNonNullElse(maxLength, Long.MAX_VALUE), segment.length() - startOffset);

@@ -5,7 +5,7 @@ import io.epochstore.cli.config.StoreOption;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
-import io.epochstore.core.fsck.ObjectDecoder;
+import io.epochstore.core.inspect.ObjectDecoder;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.RetentionPauseRecords;

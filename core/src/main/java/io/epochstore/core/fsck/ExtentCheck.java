@@ -1,8 +1,9 @@
 package io.epochstore.core.fsck;
 
-import static io.epochstore.core.fsck.ContainerInspector.PAGE_SIZE;
+import static io.epochstore.core.fsck.CheckContext.PAGE_SIZE;
 
 import com.google.common.math.LongMath;
+import io.epochstore.core.inspect.ContainerInspector;
 import io.epochstore.core.layout.PackKey;
 import io.epochstore.core.layout.SegmentChunkKey;
 import io.epochstore.core.metadata.ExtentRow;
@@ -23,17 +24,13 @@ final class ExtentCheck {
      */
     private record Page(long startOffset, long segmentLength, List<ExtentRow> extents, List<ExtentRow> unlisted) {}
 
+    private final CheckContext context;
     private final ContainerInspector inspector;
-    private final ChunkVerifier chunks;
-    private final FsckOptions options;
-    private final Findings findings;
     private final List<ExtentRow> pendingChunks = new ArrayList<>();
 
-    ExtentCheck(ContainerInspector inspector, ChunkVerifier chunks, FsckOptions options, Findings findings) {
-        this.inspector = inspector;
-        this.chunks = chunks;
-        this.options = options;
-        this.findings = findings;
+    ExtentCheck(CheckContext context) {
+        this.context = context;
+        this.inspector = context.inspector();
     }
 
     void verifySegments(List<FsckReport.Segment> segments) {
@@ -44,24 +41,25 @@ final class ExtentCheck {
     private void verifySegment(long segmentId) {
         Optional<Page> next = readPage(
                 segmentId,
-                inspector.drawSample(options.historyRowFraction())
+                context.drawSample(context.options().historyRowFraction())
                         ? 0
                         : inspector.runQuery(version -> findLastHistoryOffset(version.metadata(), segmentId)));
         while (next.isPresent()) {
             Page page = next.get();
             long endOffset = verifyContiguity(segmentId, page);
             page.unlisted()
-                    .forEach(extent -> findings.addProblem(
-                            Problem.Type.CORRUPT,
-                            extent.chunk().format(),
-                            "its row does not list " + extent.getLocation()));
+                    .forEach(extent -> context.findings()
+                            .addProblem(
+                                    Problem.Type.CORRUPT,
+                                    extent.chunk().format(),
+                                    "its row does not list " + extent.getLocation()));
             page.extents().stream().filter(this::selectChunk).forEach(pendingChunks::add);
             if (pendingChunks.size() >= PAGE_SIZE) {
                 verifyPendingChunks();
             }
             if (page.extents().size() < PAGE_SIZE) {
                 if (endOffset != page.segmentLength()) {
-                    findings.addGap(segmentId, "the extents end", page.segmentLength(), endOffset);
+                    context.findings().addGap(segmentId, "the extents end", page.segmentLength(), endOffset);
                 }
                 return;
             }
@@ -78,7 +76,7 @@ final class ExtentCheck {
         while (lowOffset < highOffset) {
             long middleOffset = LongMath.mean(lowOffset, highOffset);
             Optional<ExtentRow> history = metadata.findExtent(segmentId, middleOffset)
-                    .filter(extent -> extent.chunk().epoch() < options.firstEpoch());
+                    .filter(extent -> extent.chunk().epoch() < context.options().firstEpoch());
             if (history.isPresent()) {
                 historyOffset = history.get().startOffset();
                 lowOffset = history.get().getEndOffset();
@@ -126,8 +124,12 @@ final class ExtentCheck {
                 : Math.min(page.startOffset(), page.extents().getFirst().startOffset());
         for (ExtentRow extent : page.extents()) {
             if (extent.startOffset() != expectedOffset) {
-                findings.addGap(
-                        segmentId, "the extent in " + extent.chunk() + " starts", expectedOffset, extent.startOffset());
+                context.findings()
+                        .addGap(
+                                segmentId,
+                                "the extent in " + extent.chunk() + " starts",
+                                expectedOffset,
+                                extent.startOffset());
             }
             expectedOffset = extent.getEndOffset();
         }
@@ -136,15 +138,18 @@ final class ExtentCheck {
 
     private boolean selectChunk(ExtentRow extent) {
         return !extent.isPacked()
-                && (extent.chunk().epoch() >= options.firstEpoch() || inspector.drawSample(options.historyFraction()));
+                && (extent.chunk().epoch() >= context.options().firstEpoch()
+                        || context.drawSample(context.options().historyFraction()));
     }
 
     private void verifyPendingChunks() {
-        inspector.verifyAll(
-                findings,
+        context.verifyAll(
                 pendingChunks,
-                extent -> chunks.verifyChunk(
-                        extent.chunk(), List.of(extent.getLocation()), inspector.drawSample(options.payloadFraction())),
+                extent -> context.chunks()
+                        .verifyChunk(
+                                extent.chunk(),
+                                List.of(extent.getLocation()),
+                                context.drawSample(context.options().payloadFraction())),
                 (version, extent) -> version.metadata().isReferenced((SegmentChunkKey) extent.chunk()));
         pendingChunks.clear();
     }

@@ -1,5 +1,7 @@
 package io.epochstore.core.fsck;
 
+import io.epochstore.core.inspect.ChunkVerifier;
+import io.epochstore.core.inspect.ContainerInspector;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
@@ -18,7 +20,6 @@ import java.util.stream.IntStream;
  */
 public final class Fsck {
     private static final int MAX_CONCURRENT_CONTAINERS = 16;
-    static final long BLOCK_CACHE_BYTES = 64 << 20;
 
     private final ObjectStore objects;
     private final ClusterRecord cluster;
@@ -41,7 +42,7 @@ public final class Fsck {
 
     /** Checks every container. Blocks; call it once. Damage in one container does not stop the check of the others. */
     public FsckReport run() {
-        var cache = new BlockCache(BLOCK_CACHE_BYTES);
+        var cache = new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES);
         List<Integer> containerIds =
                 IntStream.range(0, cluster.containerCount()).boxed().toList();
         List<List<FsckReport.Segment>> segments = Parallel.map(
@@ -64,15 +65,16 @@ public final class Fsck {
 
     private List<FsckReport.Segment> checkContainer(ContainerStore store, BlockCache cache) {
         try {
-            var inspector = new ContainerInspector(store, environment, cache);
-            var systemCheck = new SystemChunkCheck(inspector, options, findings);
+            var context = new CheckContext(
+                    new ContainerInspector(store, environment, cache), chunks, options, findings, environment);
+            var systemCheck = new SystemChunkCheck(context);
             systemCheck.verifyLogPayloads();
             boolean tablesIntact = systemCheck.verifyTables();
             if (systemCheck.verifyEpochRecords() && tablesIntact) {
-                List<FsckReport.Segment> segments = new LogReplayCheck(inspector, findings).replayLiveLog();
-                new ExtentCheck(inspector, chunks, options, findings).verifySegments(segments);
-                new PackCheck(inspector, chunks, options, findings).verifyPacks();
-                new ListingCheck(inspector, options, findings).compareWithMetadata();
+                List<FsckReport.Segment> segments = new LogReplayCheck(context).replayLiveLog();
+                new ExtentCheck(context).verifySegments(segments);
+                new PackCheck(context).verifyPacks();
+                new ListingCheck(context).compareWithMetadata();
                 return segments;
             }
         } catch (CorruptObjectException exception) {

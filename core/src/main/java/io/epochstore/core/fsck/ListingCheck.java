@@ -3,6 +3,7 @@ package io.epochstore.core.fsck;
 import io.epochstore.core.audit.KeyClassifier;
 import io.epochstore.core.audit.KeyStatus;
 import io.epochstore.core.fsck.Findings.Total;
+import io.epochstore.core.inspect.ContainerInspector;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.Format;
@@ -28,27 +29,25 @@ final class ListingCheck {
     /** Each batch of suspects costs one recovery and one scan of the garbage table. */
     private static final int MAX_SUSPECTS = 50_000;
 
+    private final CheckContext context;
     private final ContainerInspector inspector;
     private final ContainerStore store;
-    private final FsckOptions options;
-    private final Findings findings;
     private final List<String> suspects = new ArrayList<>();
 
-    ListingCheck(ContainerInspector inspector, FsckOptions options, Findings findings) {
-        this.inspector = inspector;
+    ListingCheck(CheckContext context) {
+        this.context = context;
+        this.inspector = context.inspector();
         this.store = inspector.getStore();
-        this.options = options;
-        this.findings = findings;
     }
 
     void compareWithMetadata() {
         inspector.getVersion().journal().garbage().forEach(range -> countMarks(range.count(), range.sizeBytes()));
         forEachGarbagePage(this::checkMarks);
-        if (options.firstEpoch() == Format.FIRST_EPOCH) {
+        if (context.options().firstEpoch() == Format.FIRST_EPOCH) {
             checkPrefix(ChunkKey.formatContainerPrefix(store.containerId()));
         } else {
             LongStream.rangeClosed(
-                            options.firstEpoch(),
+                            context.options().firstEpoch(),
                             inspector.getVersion().journal().epoch())
                     .forEach(epoch -> checkPrefix(ChunkKey.formatEpochPrefix(store.containerId(), epoch)));
         }
@@ -59,8 +58,9 @@ final class ListingCheck {
         countMarks(rows.size(), rows.stream().mapToLong(GarbageRow::sizeBytes).sum());
         classifyKeys(rows.stream().map(row -> row.key().format()).toList()).forEach((key, status) -> {
             if (status == KeyStatus.LIVE || status == KeyStatus.PERMANENT) {
-                findings.addProblem(
-                        Problem.Type.CORRUPT, key, "it is marked for deletion, but its status is " + status);
+                context.findings()
+                        .addProblem(
+                                Problem.Type.CORRUPT, key, "it is marked for deletion, but its status is " + status);
             }
         });
     }
@@ -73,7 +73,7 @@ final class ListingCheck {
             classifyKeys(page.objects().stream().map(ListPage.Entry::key).toList())
                     .forEach((key, status) -> {
                         if (status == KeyStatus.UNKNOWN) {
-                            findings.addProblem(Problem.Type.UNKNOWN, key, "the key is not in the layout");
+                            context.findings().addProblem(Problem.Type.UNKNOWN, key, "the key is not in the layout");
                         } else if (isUnaccounted(status)) {
                             suspects.add(key);
                         }
@@ -96,10 +96,11 @@ final class ListingCheck {
         forEachGarbagePage(
                 rows -> rows.forEach(row -> unaccounted.remove(row.key().format())));
         List<String> keys = List.copyOf(unaccounted.keySet());
-        List<Boolean> present = inspector.mapInParallel(keys, store.objects()::exists);
+        List<Boolean> present = context.mapInParallel(keys, store.objects()::exists);
         for (int index = 0; index < keys.size(); index++) {
             if (present.get(index)) {
-                findings.addProblem(Problem.Type.LEAKED, keys.get(index), "it is not referenced, intended or marked");
+                context.findings()
+                        .addProblem(Problem.Type.LEAKED, keys.get(index), "it is not referenced, intended or marked");
             }
         }
     }
@@ -112,8 +113,7 @@ final class ListingCheck {
         return inspector.runQuery(version -> {
             var classifier = new KeyClassifier(store, version.journal(), version.metadata());
             Map<String, KeyStatus> statuses = new LinkedHashMap<>();
-            inspector
-                    .mapInParallel(keys, key -> Map.entry(key, classifier.classifyKey(key)))
+            context.mapInParallel(keys, key -> Map.entry(key, classifier.classifyKey(key)))
                     .forEach(entry -> statuses.put(entry.getKey(), entry.getValue()));
             return statuses;
         });
@@ -122,7 +122,7 @@ final class ListingCheck {
     private void forEachGarbagePage(Consumer<List<GarbageRow>> action) {
         List<GarbageRow> rows = readGarbagePage(0);
         action.accept(rows);
-        while (rows.size() == ContainerInspector.PAGE_SIZE) {
+        while (rows.size() == CheckContext.PAGE_SIZE) {
             rows = readGarbagePage(rows.getLast().sequence() + 1);
             action.accept(rows);
         }
@@ -131,22 +131,22 @@ final class ListingCheck {
     private List<GarbageRow> readGarbagePage(long firstSequence) {
         return inspector.runQuery(version -> version.metadata()
                 .scanGarbage(firstSequence)
-                .limit(ContainerInspector.PAGE_SIZE)
+                .limit(CheckContext.PAGE_SIZE)
                 .toList());
     }
 
     private void countMarks(long count, long sizeBytes) {
-        findings.addToTotal(Total.MARKED_OBJECTS, count);
-        findings.addToTotal(Total.MARKED_BYTES, sizeBytes);
+        context.findings().addToTotal(Total.MARKED_OBJECTS, count);
+        context.findings().addToTotal(Total.MARKED_BYTES, sizeBytes);
     }
 
     private void countObject(ListPage.Entry entry) {
-        findings.addToTotal(Total.STORED_OBJECTS, 1);
-        findings.addToTotal(Total.STORED_BYTES, entry.sizeBytes());
+        context.findings().addToTotal(Total.STORED_OBJECTS, 1);
+        context.findings().addToTotal(Total.STORED_BYTES, entry.sizeBytes());
         switch (ChunkKey.parse(entry.key()).orElse(null)) {
-            case SegmentChunkKey _ -> findings.addToTotal(Total.SEGMENT_CHUNK_BYTES, entry.sizeBytes());
-            case PackKey _ -> findings.addToTotal(Total.PACK_BYTES, entry.sizeBytes());
-            case LogKey _ -> findings.addToTotal(Total.LOG_BYTES, entry.sizeBytes());
+            case SegmentChunkKey _ -> context.findings().addToTotal(Total.SEGMENT_CHUNK_BYTES, entry.sizeBytes());
+            case PackKey _ -> context.findings().addToTotal(Total.PACK_BYTES, entry.sizeBytes());
+            case LogKey _ -> context.findings().addToTotal(Total.LOG_BYTES, entry.sizeBytes());
             case null, default -> {}
         }
     }

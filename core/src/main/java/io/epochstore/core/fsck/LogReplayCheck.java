@@ -1,24 +1,26 @@
 package io.epochstore.core.fsck;
 
 import io.epochstore.core.fsck.FsckReport.Segment;
+import io.epochstore.core.inspect.ContainerInspector;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogOperation;
 import io.epochstore.core.log.SegmentOperations;
 import io.epochstore.core.metadata.SegmentRow;
+import io.epochstore.core.segment.LiveChunk;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Checks that the live log continues each segment exactly where the tables end it. */
 final class LogReplayCheck {
+    private final CheckContext context;
     private final ContainerInspector inspector;
-    private final Findings findings;
     private final Map<Long, Segment> segments = new TreeMap<>();
 
-    LogReplayCheck(ContainerInspector inspector, Findings findings) {
-        this.inspector = inspector;
-        this.findings = findings;
+    LogReplayCheck(CheckContext context) {
+        this.context = context;
+        this.inspector = context.inspector();
     }
 
     /** Returns the segments that exist at the end of the live log. */
@@ -28,7 +30,8 @@ final class LogReplayCheck {
                 .filter(row -> !row.isDeleted())
                 .toList());
         rows.forEach(row -> putSegment(row.segmentId(), row.name(), row.startOffset(), row.length()));
-        for (LogHeader header : inspector.getVersion().liveLog()) {
+        for (LiveChunk chunk : inspector.getVersion().liveLog()) {
+            LogHeader header = chunk.getHeader();
             for (SegmentOperations group : header.segments()) {
                 group.decodeOperations().forEach(operation -> applyOperation(header.key(), operation));
             }
@@ -43,17 +46,18 @@ final class LogReplayCheck {
             if (operation instanceof LogOperation.CreateSegment create) {
                 putSegment(segmentId, create.name(), 0, 0);
             } else {
-                findings.addProblem(
-                        Problem.Type.CORRUPT,
-                        key.format(),
-                        "it changes segment " + segmentId + ", which does not exist");
+                context.findings()
+                        .addProblem(
+                                Problem.Type.CORRUPT,
+                                key.format(),
+                                "it changes segment " + segmentId + ", which does not exist");
             }
             return;
         }
         switch (operation) {
             case LogOperation.AppendData append -> {
                 if (append.offset() != segment.length()) {
-                    findings.addGap(segmentId, key + " appends", segment.length(), append.offset());
+                    context.findings().addGap(segmentId, key + " appends", segment.length(), append.offset());
                 }
                 putSegment(segmentId, segment.name(), segment.startOffset(), append.getEndOffset());
             }
@@ -61,8 +65,11 @@ final class LogReplayCheck {
                 putSegment(segmentId, segment.name(), truncate.startOffset(), segment.length());
             case LogOperation.DeleteSegment _ -> segments.remove(segmentId);
             case LogOperation.CreateSegment _ ->
-                findings.addProblem(
-                        Problem.Type.CORRUPT, key.format(), "it creates segment " + segmentId + ", which exists");
+                context.findings()
+                        .addProblem(
+                                Problem.Type.CORRUPT,
+                                key.format(),
+                                "it creates segment " + segmentId + ", which exists");
             case LogOperation.OpenWriter _, LogOperation.SealSegment _, LogOperation.SetRetention _ -> {}
         }
     }

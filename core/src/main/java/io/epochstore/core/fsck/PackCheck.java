@@ -2,6 +2,7 @@ package io.epochstore.core.fsck;
 
 import com.google.common.collect.Lists;
 import io.epochstore.core.chunk.ChunkExtent;
+import io.epochstore.core.inspect.ContainerInspector;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.PackKey;
 import io.epochstore.core.metadata.ExtentRow;
@@ -17,16 +18,12 @@ final class PackCheck {
 
     private record LivePack(PackKey key, int listedCount, List<ChunkExtent> extents) {}
 
+    private final CheckContext context;
     private final ContainerInspector inspector;
-    private final ChunkVerifier chunks;
-    private final FsckOptions options;
-    private final Findings findings;
 
-    PackCheck(ContainerInspector inspector, ChunkVerifier chunks, FsckOptions options, Findings findings) {
-        this.inspector = inspector;
-        this.chunks = chunks;
-        this.options = options;
-        this.findings = findings;
+    PackCheck(CheckContext context) {
+        this.context = context;
+        this.inspector = context.inspector();
     }
 
     void verifyPacks() {
@@ -37,8 +34,7 @@ final class PackCheck {
                     .flatMap(Optional::stream)
                     .map(row -> resolveExtents(version.metadata(), row))
                     .toList());
-            inspector.verifyAll(
-                    findings,
+            context.verifyAll(
                     packs,
                     this::verifyPack,
                     (version, pack) -> version.metadata().getPack(pack.key()).isPresent());
@@ -61,6 +57,10 @@ final class PackCheck {
                     "its row lists %d live extents, but %d reference it"
                             .formatted(pack.listedCount(), pack.extents().size()));
         }
-        return chunks.verifyChunk(pack.key(), pack.extents(), inspector.drawSample(options.payloadFraction()));
+        return context.chunks()
+                .verifyChunk(
+                        pack.key(),
+                        pack.extents(),
+                        context.drawSample(context.options().payloadFraction()));
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.fsck;
 
+import io.epochstore.core.inspect.ContainerInspector;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Envelope;
@@ -9,6 +10,7 @@ import io.epochstore.core.layout.TableChunkDescriptor;
 import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogReader;
 import io.epochstore.core.log.SegmentOperations;
+import io.epochstore.core.segment.LiveChunk;
 import io.epochstore.core.table.KeyBound;
 import io.epochstore.core.takeover.EpochRecord;
 import io.epochstore.objectstore.ByteRange;
@@ -17,24 +19,22 @@ import java.util.stream.LongStream;
 
 /** Verifies the objects that recovery does not read in full: log payloads, table chunks, old epoch records and seals. */
 final class SystemChunkCheck {
+    private final CheckContext context;
     private final ContainerInspector inspector;
     private final ContainerStore store;
-    private final FsckOptions options;
-    private final Findings findings;
 
-    SystemChunkCheck(ContainerInspector inspector, FsckOptions options, Findings findings) {
-        this.inspector = inspector;
+    SystemChunkCheck(CheckContext context) {
+        this.context = context;
+        this.inspector = context.inspector();
         this.store = inspector.getStore();
-        this.options = options;
-        this.findings = findings;
     }
 
     void verifyLogPayloads() {
         List<LogHeader> sample = inspector.getVersion().liveLog().stream()
-                .filter(_ -> inspector.drawSample(options.payloadFraction()))
+                .map(LiveChunk::getHeader)
+                .filter(_ -> context.drawSample(context.options().payloadFraction()))
                 .toList();
-        inspector.verifyAll(
-                findings,
+        context.verifyAll(
                 sample,
                 this::verifyLogChunk,
                 (version, header) -> version.journal().isLiveLog(header.key()));
@@ -42,26 +42,26 @@ final class SystemChunkCheck {
 
     /** Returns whether all table chunks are intact. */
     boolean verifyTables() {
-        return inspector.verifyAll(
-                findings,
+        return context.verifyAll(
                 inspector.getVersion().journal().tables().stream()
-                        .filter(table -> table.key().epoch() >= options.firstEpoch()
-                                || inspector.drawSample(options.historyRowFraction()))
+                        .filter(table ->
+                                table.key().epoch() >= context.options().firstEpoch()
+                                        || context.drawSample(context.options().historyRowFraction()))
                         .toList(),
                 this::verifyTableChunk,
-                (_, table) -> inspector.isLiveTable(table.key().format()));
+                (version, table) -> version.isLiveTable(table.key().format()));
     }
 
     /** Verifies the epoch records and the seals that they name, and returns whether the records are intact. */
     boolean verifyEpochRecords() {
         long latestEpoch = inspector.getVersion().journal().epoch();
         boolean intact = true;
-        for (long first = options.firstEpoch(); first <= latestEpoch; first += ContainerInspector.PAGE_SIZE) {
+        for (long first = context.options().firstEpoch(); first <= latestEpoch; first += CheckContext.PAGE_SIZE) {
             List<Long> epochs = LongStream.rangeClosed(first, latestEpoch)
-                    .limit(ContainerInspector.PAGE_SIZE)
+                    .limit(CheckContext.PAGE_SIZE)
                     .boxed()
                     .toList();
-            intact &= inspector.verifyAll(findings, epochs, this::verifyEpochRecord, (_, _) -> true);
+            intact &= context.verifyAll(epochs, this::verifyEpochRecord, (_, _) -> true);
         }
         return intact;
     }
@@ -94,7 +94,7 @@ final class SystemChunkCheck {
             try {
                 verifySeal(key, epochRecord.getKey() + " names it as a permanent seal");
             } catch (CorruptObjectException exception) {
-                findings.addDamage(exception);
+                context.findings().addDamage(exception);
             }
         }
         return 0;

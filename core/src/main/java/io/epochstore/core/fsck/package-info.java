@@ -1,4 +1,4 @@
-/** Checks, decodes and exports a cluster's store. These tools need no node, write nothing and fence nobody. */
+/** Checks a cluster's store, without a node and without writing. {@link io.epochstore.core.fsck.Fsck} is the entry point. */
 @NullMarked
 package io.epochstore.core.fsck;
 

@@ -21,7 +21,7 @@ public final class LiveChunk {
     private @Nullable LogChunk content;
 
     /** Creates an inherited chunk. */
-    LiveChunk(StoredLogHeader stored) {
+    public LiveChunk(StoredLogHeader stored) {
         this.header = stored.header();
         this.storeTimeMillis = stored.creationTimeMillis();
     }

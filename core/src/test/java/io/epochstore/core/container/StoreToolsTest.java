@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.core.fsck.ObjectDecoder;
-import io.epochstore.core.fsck.StoredSegment;
+import io.epochstore.core.inspect.ObjectDecoder;
+import io.epochstore.core.inspect.StoredSegment;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.ObjectKind;

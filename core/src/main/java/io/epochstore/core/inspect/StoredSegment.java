@@ -1,18 +1,20 @@
-package io.epochstore.core.fsck;
+package io.epochstore.core.inspect;
 
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.chunk.ChunkExtent;
 import io.epochstore.core.chunk.ChunkReader;
-import io.epochstore.core.fsck.ContainerInspector.Version;
-import io.epochstore.core.fsck.FsckReport.Segment;
+import io.epochstore.core.inspect.ContainerInspector.Version;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.log.LogReader;
 import io.epochstore.core.log.SegmentOperations;
+import io.epochstore.core.segment.SegmentState;
+import io.epochstore.core.segment.Snapshot;
 import io.epochstore.core.table.BlockCache;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
@@ -22,10 +24,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Reads one segment from the store alone, up to the length that it had when it was opened. That length includes every
@@ -35,6 +39,7 @@ import java.util.function.Consumer;
  * continues at the same offset in a newer version. If they were truncated or deleted, it throws {@link ContainerException}.
  */
 public final class StoredSegment {
+    private static final int RANGES_PER_PAGE = 1024;
     private static final int READ_BYTES = 4 << 20;
     private static final int MAX_CONCURRENT_READS = 32;
     private static final int MAX_ATTEMPTS_PER_OFFSET = 32;
@@ -43,7 +48,7 @@ public final class StoredSegment {
     private final Scheduler scheduler;
     private final ChunkReader chunks;
     private final LogReader log;
-    private final Segment segment;
+    private final SegmentInfo segment;
     private final AtomicLong exportedBytes = new AtomicLong();
 
     /**
@@ -52,17 +57,17 @@ public final class StoredSegment {
      * @throws ContainerException if there is no such segment
      */
     public StoredSegment(ContainerStore store, Environment environment, String name) {
-        inspector = new ContainerInspector(store, environment, new BlockCache(Fsck.BLOCK_CACHE_BYTES));
+        inspector = new ContainerInspector(store, environment, new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES));
         scheduler = environment.scheduler();
         chunks = new ChunkReader(store, scheduler);
         log = new LogReader(store);
         segment = inspector
-                .runQuery(version -> SegmentLookup.findByName(version, name))
+                .runQuery(version -> findByName(version, name))
                 .orElseThrow(() ->
                         new ContainerException(ErrorCode.SEGMENT_NOT_FOUND, "segment '" + name + "' does not exist"));
     }
 
-    public Segment getSegment() {
+    public SegmentInfo getSegment() {
         return segment;
     }
 
@@ -125,9 +130,9 @@ public final class StoredSegment {
     private List<StoredRange> readPage(long offset, long endOffset) {
         return inspector.runQuery(version -> {
             checkRetained(findCurrentState(version), offset);
-            List<StoredRange> ranges = SegmentLookup.scanRanges(version, segment.segmentId(), offset)
+            List<StoredRange> ranges = scanRanges(version, segment.segmentId(), offset)
                     .takeWhile(range -> range.getStartOffset() < endOffset)
-                    .limit(ContainerInspector.PAGE_SIZE)
+                    .limit(RANGES_PER_PAGE)
                     .toList();
             if (ranges.isEmpty() || ranges.getFirst().getStartOffset() > offset) {
                 throw new CorruptObjectException(
@@ -144,14 +149,32 @@ public final class StoredSegment {
         });
     }
 
-    private Segment findCurrentState(Version version) {
-        return SegmentLookup.findByName(version, segment.name())
+    /** Scans the ranges that end after {@code offset}, in offset order. */
+    private static Stream<StoredRange> scanRanges(Version version, long segmentId, long offset) {
+        return Stream.concat(
+                version.metadata()
+                        .scanExtents(segmentId, offset)
+                        .map(extent -> new StoredRange.Checkpointed(extent.getLocation())),
+                version.toSnapshot().findSections(segmentId).stream()
+                        .map(Snapshot.Section::operations)
+                        .filter(part -> part.payloadLength() > 0 && part.getEndOffset() > offset)
+                        .map(StoredRange.Logged::new));
+    }
+
+    private static Optional<SegmentInfo> findByName(Version version, String name) {
+        return Optional.ofNullable(
+                        version.toSnapshot().loadSegmentsByName(List.of(name)).get(name))
+                .map(SegmentState::toInfo);
+    }
+
+    private SegmentInfo findCurrentState(Version version) {
+        return findByName(version, segment.name())
                 .filter(current -> current.segmentId() == segment.segmentId())
                 .orElseThrow(() -> new ContainerException(
                         ErrorCode.SEGMENT_NOT_FOUND, "segment '" + segment.name() + "' was deleted"));
     }
 
-    private static void checkRetained(Segment state, long offset) {
+    private static void checkRetained(SegmentInfo state, long offset) {
         if (offset < state.startOffset() || offset > state.length()) {
             throw new ContainerException(
                     offset < state.startOffset() ? ErrorCode.OFFSET_TRUNCATED : ErrorCode.OFFSET_OUT_OF_RANGE,

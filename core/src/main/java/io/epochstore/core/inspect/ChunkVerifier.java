@@ -1,4 +1,4 @@
-package io.epochstore.core.fsck;
+package io.epochstore.core.inspect;
 
 import io.epochstore.core.chunk.ChunkExtent;
 import io.epochstore.core.chunk.ChunkReader;
@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Verifies the pack and segment chunks of all containers. Thread-safe; all methods block. */
-final class ChunkVerifier {
+public final class ChunkVerifier {
     private static final int READ_BYTES = 2 << 20;
     private static final int TARGET_CONCURRENT_READS = 64;
     private static final int MAX_READS_PER_EXTENT = 8;
@@ -32,7 +32,7 @@ final class ChunkVerifier {
     private final Scheduler scheduler;
     private final AtomicInteger activeExtentCount = new AtomicInteger();
 
-    ChunkVerifier(ObjectStore objects, UUID clusterId, Scheduler scheduler) {
+    public ChunkVerifier(ObjectStore objects, UUID clusterId, Scheduler scheduler) {
         this.objects = objects;
         this.clusterId = clusterId;
         this.scheduler = scheduler;
@@ -43,7 +43,7 @@ final class ChunkVerifier {
     }
 
     /** Checks that the footer of {@code key} has each of {@code extents}, and returns the number of payload bytes verified. */
-    long verifyChunk(ChunkKey key, List<ChunkExtent> extents, boolean includePayload) {
+    public long verifyChunk(ChunkKey key, List<ChunkExtent> extents, boolean includePayload) {
         Set<ChunkExtent> described = new HashSet<>(readFooter(key));
         for (ChunkExtent extent : extents) {
             if (!described.contains(extent)) {

@@ -1,4 +1,4 @@
-package io.epochstore.core.fsck;
+package io.epochstore.core.inspect;
 
 import io.epochstore.core.chunk.ChunkExtent;
 import io.epochstore.core.layout.ChunkKey;

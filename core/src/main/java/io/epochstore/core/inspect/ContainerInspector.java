@@ -1,0 +1,108 @@
+package io.epochstore.core.inspect;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.metadata.MetadataView;
+import io.epochstore.core.segment.LiveChunk;
+import io.epochstore.core.segment.Snapshot;
+import io.epochstore.core.table.BlockCache;
+import io.epochstore.core.table.TableSettings;
+import io.epochstore.core.table.TableStore;
+import io.epochstore.core.takeover.RecoveredState;
+import io.epochstore.core.takeover.Takeover;
+import io.epochstore.runtime.Environment;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Read-only access to a container that may have a live owner. One task uses it, except where a method says otherwise.
+ *
+ * <p>An owner deletes chunks that an older version references. A dropped reference never returns, so an absence is a
+ * loss exactly if a version recovered after the absence was observed still has the reference. For the same reason,
+ * checks read the tables in short queries that can move to a newer version.
+ */
+public final class ContainerInspector {
+    /** The size of the block cache that the inspectors of one process share. */
+    public static final long BLOCK_CACHE_BYTES = 64 << 20;
+
+    private static final int MAX_QUERY_ATTEMPTS = 32;
+
+    /** One journal version, with exactly its tables and its live log. */
+    public record Version(JournalState journal, MetadataView metadata, List<LiveChunk> liveLog) {
+        public boolean isLiveTable(String key) {
+            return journal.tables().stream()
+                    .anyMatch(table -> table.key().format().equals(key));
+        }
+
+        Snapshot toSnapshot() {
+            return new Snapshot(metadata, liveLog);
+        }
+    }
+
+    private final ContainerStore store;
+
+    private final Takeover recovery;
+    private final TableStore tables;
+    private Version version;
+
+    /** Recovers the first version. Blocks. */
+    public ContainerInspector(ContainerStore store, Environment environment, BlockCache cache) {
+        this.store = store;
+
+        recovery = new Takeover(store, environment);
+        tables = new TableStore(store, environment.scheduler(), cache, TableSettings.DEFAULT);
+        version = recoverVersion();
+    }
+
+    public ContainerStore getStore() {
+        return store;
+    }
+
+    public TableStore getTables() {
+        return tables;
+    }
+
+    public Version getVersion() {
+        return version;
+    }
+
+    /** Moves to a version that includes everything committed before this call. */
+    public void refreshVersion() {
+        version = recoverVersion();
+    }
+
+    /** Runs {@code query}, which must have no side effects, and repeats it on a newer version if a table chunk was collected. */
+    public <T> T runQuery(Function<Version, T> query) {
+        for (int attempt = 0; attempt < MAX_QUERY_ATTEMPTS; attempt++) {
+            try {
+                return query.apply(version);
+            } catch (CorruptObjectException exception) {
+                if (!exception.isMissing() || !version.isLiveTable(exception.getKey())) {
+                    throw exception;
+                }
+                refreshVersion();
+                if (version.isLiveTable(exception.getKey())) {
+                    throw exception;
+                }
+            }
+        }
+        throw new IllegalStateException(
+                "the tables of container %d were replaced during each of %d attempts to read them"
+                        .formatted(store.containerId(), MAX_QUERY_ATTEMPTS));
+    }
+
+    private Version recoverVersion() {
+        // A container that has never had an owner is in epoch 0, which references nothing.
+        RecoveredState state = recovery.recoverReadOnly(TakeoverHint.NONE)
+                .orElseGet(() -> new RecoveredState(
+                        new JournalState(store.containerId(), 0, 0, List.of(), List.of(), 0, List.of(), List.of()),
+                        List.of()));
+        return new Version(
+                state.journal(),
+                new MetadataView(
+                        store.containerId(), tables.openView(state.journal().tables())),
+                state.liveLog().stream().map(LiveChunk::new).toList());
+    }
+}
