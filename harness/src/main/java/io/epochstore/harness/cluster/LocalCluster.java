@@ -35,6 +35,7 @@ public final class LocalCluster implements AutoCloseable {
     private final List<LocalNode> nodes;
     private volatile String nodeStoreUri;
     private volatile List<String> nodeOptions = List.of();
+    private volatile List<String> nodeJvmOptions = List.of();
 
     private LocalCluster(ClusterSpec spec, ProcessLauncher launcher, CoreAllocation cores) {
         this.spec = spec;
@@ -144,6 +145,11 @@ public final class LocalCluster implements AutoCloseable {
         nodeOptions = List.copyOf(options);
     }
 
+    /** Adds {@code options} to the JVM options of each node that starts from now on. */
+    public void setNodeJvmOptions(List<String> options) {
+        nodeJvmOptions = List.copyOf(options);
+    }
+
     /** Returns the emulator's {@code host:port}, or empty if the store is external. */
     public Optional<String> getEmulatorAddress() {
         return Optional.ofNullable(emulator).map(ChildProcess::awaitReady);
@@ -219,7 +225,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private ChildProcess launchTool(List<String> arguments) {
-        return launcher.launch(arguments.getFirst(), JvmKind.TOOL, cores.getSharedCores(), arguments);
+        return launcher.launch(arguments.getFirst(), JvmKind.TOOL, List.of(), cores.getSharedCores(), arguments);
     }
 
     private LocalNode createNode(int index, Partition partition) {
@@ -234,6 +240,7 @@ public final class LocalCluster implements AutoCloseable {
                 options -> launcher.launch(
                         id,
                         JvmKind.NODE,
+                        nodeJvmOptions,
                         cores.getNodeCores(index),
                         // The fields are read at each launch, since their setters follow the constructor.
                         Stream.of(arguments, List.of("--store", nodeStoreUri), nodeOptions, options)

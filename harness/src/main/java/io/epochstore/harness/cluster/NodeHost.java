@@ -26,7 +26,8 @@ public final class NodeHost implements AutoCloseable {
                 options -> launcher.launch(
                         nodeId,
                         JvmKind.NODE,
-                        List.of(),
+                        /* jvmOptions= */ List.of(),
+                        /* cores= */ List.of(),
                         ImmutableList.<String>builder()
                                 .add("node")
                                 .addAll(options)

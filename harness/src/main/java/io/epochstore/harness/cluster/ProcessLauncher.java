@@ -35,8 +35,10 @@ final class ProcessLauncher implements AutoCloseable {
      * Starts a command whose output is appended to {@code <name>.log}.
      *
      * @param cores the cores that the process may use; empty means unrestricted
+     * @param jvmOptions follow the options of {@code kind}
      */
-    synchronized ChildProcess launch(String name, JvmKind kind, List<Integer> cores, List<String> arguments) {
+    synchronized ChildProcess launch(
+            String name, JvmKind kind, List<String> jvmOptions, List<Integer> cores, List<String> arguments) {
         checkState(!closed, "cannot start %s: the cluster is closed", name);
         List<String> command = new ArrayList<>();
         if (!cores.isEmpty()) {
@@ -44,6 +46,7 @@ final class ProcessLauncher implements AutoCloseable {
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(kind.resolveOptions(home));
+        command.addAll(jvmOptions);
         command.add("-D" + HOME_PROPERTY + "=" + home);
         emulatorTls.ifPresent(
                 tls -> tls.getTrustProperties().forEach((key, value) -> command.add("-D" + key + "=" + value)));
