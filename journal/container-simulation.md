@@ -1,6 +1,6 @@
 # What the container simulation found
 
-The method is in `docs/simulation.md`. No run lost an acknowledged byte or returned a wrong one. After the fixes below,
+The method is in [testing.md](../docs/testing.md#simulation). No run lost an acknowledged byte or returned a wrong one. After the fixes below,
 the unused seeds 2,001 to 4,000 passed at commit 96e0ee2, with 42,964 takeovers.
 
 ## Defects in the product
@@ -90,3 +90,36 @@ A third engineer, who had written none of the three, reviewed them.
 | The clock exemption lasts for the epoch | No. It excused early deletion, and any backward step disabled the check of a writer's open time for the whole run. | The [product is fixed](commit-clock.md), and the exemption is removed. |
 | A fenced append of a replaced generation is no expiry | Yes. It applies only after the writer began another open, whose result is checked. | None |
 | A refused duplicate of an open is no expiry | No. It excused every loss of an open token: the mutant `append-drops-open-token` survived 400 seeds. | The open must be older than the idle timeout. The mutant now fails at seed 16. |
+
+## Paths reached in two years of takeovers
+
+Two years at 200 takeovers a day are 146,000 takeovers. This run had more, and violated no invariant:
+
+    mvn -pl core -am test -Dtest=ContainerSimulationTest -Dsimulation.seedCount=3600
+
+It took 31 CPU-minutes, or 6 minutes with 8 threads on a shared 32-core machine. Any change to `core` changes the counts.
+
+| Path reached | Count |
+|---|---:|
+| Completed takeover | 162,360 |
+| Owner sealed its epoch for a planned handoff | 23,135 |
+| Owner renewed its epoch at the journal limit | 6,335 |
+| Contender lost the claim | 90,403 |
+| Live log inherited from several epochs | 5,980 |
+| Further seal directly above the log seal | 3,611 |
+| Further seal directly above the journal seal | 31,872 |
+| Log chunk directly above the seal at the claim | 1,120 |
+| Claim that marks a segment chunk's intent | 14,920 |
+| Chunk created by a fenced epoch | 56,848 |
+| Collected chunk created again | 13,481 |
+| Collected slot sealed by a slow contender | 21,482 |
+| Read of a collected pack, table or segment chunk | 103,063 |
+| Delete request from a fenced owner | 29,991 |
+| Claim with more than 128 garbage ranges | 381 |
+| Append acknowledged again by a later epoch | 18,905 |
+| Request ended with an unknown outcome | 40,024 |
+| Request refused as overloaded | 98,331 |
+| Writer fenced by a delayed unconditional open | 197 |
+| Response that showed a writer's expiry | 2,705 |
+| Retention seen paused by clock skew | 6,108 |
+| Takeover on a node with another container | 81,544 |
