@@ -33,7 +33,7 @@ final class Errors {
         };
     }
 
-    /** Returns whether {@code error} also proves that no earlier attempt of a unary call has or will have an effect. */
+    /** Returns whether {@code error} also proves that no earlier attempt of a unary call has a lasting effect. */
     static boolean isConclusive(ErrorDetail error) {
         return switch (error.getReason()) {
             case INVALID_ARGUMENT, SEGMENT_NOT_FOUND, SEGMENT_EXISTS -> true;

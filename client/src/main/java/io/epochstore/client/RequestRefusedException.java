@@ -3,7 +3,10 @@ package io.epochstore.client;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 
-/** A definite refusal: the request had no effect and will have none. */
+/**
+ * A definite refusal: the request has no effect on any segment that exists, and will have none. An attempt whose reply
+ * was lost may have applied to a segment that has since been deleted.
+ */
 public final class RequestRefusedException extends EpochstoreException {
     private static final long serialVersionUID = 1;
 
