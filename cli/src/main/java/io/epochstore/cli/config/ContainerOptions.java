@@ -66,8 +66,9 @@ public final class ContainerOptions {
         validateBudget("recovery-memory", recoveryBytes);
         validateBudget("read-memory", readBytes);
         validateBudget("compaction-memory", compactionBytes);
+        long heapBytes = Runtime.getRuntime().maxMemory();
         checkArgument(
-                blockCacheBytes <= Runtime.getRuntime().maxMemory() / 2,
+                blockCacheBytes <= heapBytes / 2,
                 "metadata-cache-memory of %s bytes exceeds half of the heap; raise -Xmx in EPOCHSTORE_JAVA_OPTIONS",
                 blockCacheBytes);
         return ContainerConfig.DEFAULT
@@ -77,7 +78,8 @@ public final class ContainerOptions {
                         recoveryBytes,
                         readBytes,
                         compactionBytes,
-                        blockCacheBytes))
+                        blockCacheBytes,
+                        heapBytes / 8))
                 .withCommit(CommitSettings.DEFAULT.withPolicy(
                         commitInterval == null ? CommitPolicy.ADAPTIVE : CommitPolicy.ofFixedInterval(commitInterval)));
     }

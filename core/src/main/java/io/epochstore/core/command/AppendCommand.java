@@ -91,14 +91,14 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
     }
 
     @Override
-    void pinRows(StateMachine machine, long serial) {
+    void pinRows(CachedRows rows, long serial) {
         // A command that one epoch did not apply is pinned again by the next.
         segments.clear();
         writers.clear();
 
         for (Append append : appends) {
-            writers.add(machine.pinWriter(append.writer(), serial));
-            segments.add(machine.pinSegment(append.writer().segmentId(), serial));
+            writers.add(rows.pinWriter(append.writer(), serial));
+            segments.add(rows.pinSegment(append.writer().segmentId(), serial));
         }
     }
 

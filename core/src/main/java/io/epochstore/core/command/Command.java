@@ -20,7 +20,7 @@ public abstract sealed class Command<T> extends PendingRequest<T>
     }
 
     /** Pins every row that {@link #apply} reads. */
-    abstract void pinRows(StateMachine machine, long serial);
+    abstract void pinRows(CachedRows rows, long serial);
 
     /** Applies the command to loaded rows. Throws {@link ContainerException} only before any change. */
     abstract T apply(StateMachine machine, long serial);

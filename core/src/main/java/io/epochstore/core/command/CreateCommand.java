@@ -28,8 +28,8 @@ public final class CreateCommand extends Command<SegmentInfo> {
     }
 
     @Override
-    void pinRows(StateMachine machine, long serial) {
-        machine.pinName(name, serial);
+    void pinRows(CachedRows rows, long serial) {
+        rows.pinName(name, serial);
     }
 
     @Override

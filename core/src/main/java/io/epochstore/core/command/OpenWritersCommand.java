@@ -27,10 +27,10 @@ public final class OpenWritersCommand extends Command<List<Outcome<OpenedWriter>
     }
 
     @Override
-    void pinRows(StateMachine machine, long serial) {
+    void pinRows(CachedRows rows, long serial) {
         for (WriterOpening opening : openings) {
-            machine.pinSegment(opening.key().segmentId(), serial);
-            machine.pinWriter(opening.key(), serial);
+            rows.pinSegment(opening.key().segmentId(), serial);
+            rows.pinWriter(opening.key(), serial);
         }
     }
 

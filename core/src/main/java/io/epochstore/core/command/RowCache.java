@@ -15,19 +15,27 @@ import org.jspecify.annotations.Nullable;
  * so a reload from a later snapshot restores the same value.
  */
 final class RowCache<K, V> {
-    private final int capacity;
+    private final int maxRowCount;
+    private final Weigher<K, V> weigher;
     private final Map<K, Entry<K, V>> entries = new LinkedHashMap<>();
     private List<Entry<K, V>> unloaded = new ArrayList<>();
+    private long sizeBytes;
 
-    RowCache(int capacity) {
-        this.capacity = capacity;
+    /** Estimates the heap size of an entry with its key and value. */
+    interface Weigher<K, V> {
+        int estimateHeapBytes(K key, @Nullable V value);
+    }
+
+    RowCache(int maxRowCount, Weigher<K, V> weigher) {
+        this.weigher = weigher;
+        this.maxRowCount = maxRowCount;
     }
 
     /** Returns the entry of {@code key}, which stays resident until command {@code commandSerial} has committed. */
     Entry<K, V> pin(K key, long commandSerial) {
         Entry<K, V> entry = entries.get(key);
         if (entry == null) {
-            entry = new Entry<>(key);
+            entry = new Entry<>(this, key);
             entries.put(key, entry);
             unloaded.add(entry);
         } else {
@@ -39,7 +47,7 @@ final class RowCache<K, V> {
 
     /** Sets and pins the row of {@code key} without loading it. */
     void put(K key, @Nullable V value, long commandSerial) {
-        entries.computeIfAbsent(key, Entry::new);
+        entries.computeIfAbsent(key, _ -> new Entry<>(this, key));
         pin(key, commandSerial).setValue(value);
     }
 
@@ -54,12 +62,17 @@ final class RowCache<K, V> {
         return load;
     }
 
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
     /**
-     * Evicts the oldest entries above the capacity, up to the first that an uncommitted command has pinned. An entry that
-     * was used again moves to the end instead (CLOCK), which spares every hit the cache misses of reordering a list.
+     * Evicts the oldest entries above {@code maxRowCount} or {@code maxSizeBytes}, up to the first that an uncommitted
+     * command has pinned. An entry that was used again moves to the end instead (CLOCK), which spares every hit the cache
+     * misses of reordering a list.
      */
-    void evict(long committedCommandSerial) {
-        while (entries.size() > capacity) {
+    void evict(long maxSizeBytes, long committedCommandSerial) {
+        while (entries.size() > maxRowCount || sizeBytes > maxSizeBytes) {
             Entry<K, V> eldest = entries.values().iterator().next();
             if (!eldest.reused && eldest.lastCommandSerial > committedCommandSerial) {
                 return;
@@ -68,19 +81,23 @@ final class RowCache<K, V> {
             if (eldest.reused) {
                 eldest.reused = false;
                 entries.put(eldest.key, eldest);
+            } else {
+                sizeBytes -= eldest.estimateHeapBytes();
             }
         }
     }
 
     /** One row, or its known absence. */
     static final class Entry<K, V> {
+        private final RowCache<K, V> cache;
         private final K key;
         private @Nullable V value;
         private boolean loaded;
         private boolean reused;
         private long lastCommandSerial;
 
-        private Entry(K key) {
+        private Entry(RowCache<K, V> cache, K key) {
+            this.cache = cache;
             this.key = key;
         }
 
@@ -95,8 +112,15 @@ final class RowCache<K, V> {
         }
 
         void setValue(@Nullable V newValue) {
+            cache.sizeBytes -= estimateHeapBytes();
             value = newValue;
             loaded = true;
+            cache.sizeBytes += estimateHeapBytes();
+        }
+
+        /** Until an entry is loaded, the charge of the command that pins it covers it. */
+        private int estimateHeapBytes() {
+            return loaded ? cache.weigher.estimateHeapBytes(key, value) : 0;
         }
     }
 

@@ -83,8 +83,8 @@ public final class SegmentCommand extends Command<SegmentInfo> {
     }
 
     @Override
-    void pinRows(StateMachine machine, long serial) {
-        machine.pinSegment(segmentId, serial);
+    void pinRows(CachedRows rows, long serial) {
+        rows.pinSegment(segmentId, serial);
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
+import io.epochstore.core.command.CachedRows.NameBinding;
 import io.epochstore.core.commit.GroupCommit;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.log.LogOperation;
@@ -16,11 +17,8 @@ import io.epochstore.core.segment.Rejections;
 import io.epochstore.core.segment.SegmentState;
 import io.epochstore.core.segment.Snapshot;
 import io.epochstore.core.segment.WriterState;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +35,7 @@ final class StateMachine {
     private final DuplicateResolver duplicateResolver;
     private final int containerId;
     private final NameVersions nameVersions;
-    private final RowCache<Long, SegmentState> segments;
-    private final RowCache<String, NameBinding> names;
-    private final RowCache<WriterKey, WriterState> writers;
+    private final CachedRows rows;
 
     /** The source of segment ids and writer generations. Sharing it keeps generations unique after a writer expires. */
     private long nextSerial;
@@ -49,74 +45,31 @@ final class StateMachine {
             DuplicateResolver duplicateResolver,
             int containerId,
             NameVersions nameVersions,
-            int cachedRowCount) {
+            CachedRows rows) {
         this.log = log;
         this.duplicateResolver = duplicateResolver;
         this.containerId = containerId;
         this.nameVersions = nameVersions;
-        this.segments = new RowCache<>(cachedRowCount);
-        this.names = new RowCache<>(cachedRowCount);
-        this.writers = new RowCache<>(cachedRowCount);
+        this.rows = rows;
     }
-
-    private record NameBinding(long segmentId, long creationToken) {}
 
     DuplicateResolver getDuplicateResolver() {
         return duplicateResolver;
     }
 
-    RowCache.Entry<Long, SegmentState> pinSegment(long segmentId, long commandSerial) {
-        return segments.pin(segmentId, commandSerial);
+    boolean hasCounters() {
+        return nextSerial != 0;
     }
 
-    RowCache.Entry<WriterKey, WriterState> pinWriter(WriterKey key, long commandSerial) {
-        return writers.pin(key, commandSerial);
-    }
-
-    void pinName(String name, long commandSerial) {
-        names.pin(name, commandSerial);
-    }
-
-    boolean hasUnloadedRows() {
-        return segments.hasUnloaded() || names.hasUnloaded() || writers.hasUnloaded();
-    }
-
-    /**
-     * Returns a blocking query for the rows pinned since the previous call. The query touches no state of this object;
-     * it returns the action that installs the rows on the executor.
-     */
-    Function<Snapshot, Runnable> planLoad() {
-        RowCache.Load<Long, SegmentState> segmentLoad = segments.takeUnloaded();
-        RowCache.Load<String, NameBinding> nameLoad = names.takeUnloaded();
-        RowCache.Load<WriterKey, WriterState> writerLoad = writers.takeUnloaded();
-        boolean needsCounters = nextSerial == 0;
-        return snapshot -> {
-            Map<Long, SegmentState> segmentRows = snapshot.loadSegments(segmentLoad.getKeys());
-            Map<WriterKey, WriterState> writerRows = snapshot.loadWriters(writerLoad.getKeys());
-            Map<String, NameBinding> nameRows = new HashMap<>();
-            snapshot.loadSegmentsByName(nameLoad.getKeys())
-                    .forEach((name, segment) ->
-                            nameRows.put(name, new NameBinding(segment.getId(), segment.getCreationToken())));
-            Snapshot.Counters counters = needsCounters ? snapshot.loadCounters() : new Snapshot.Counters(0, 0);
-            return () -> {
-                segmentLoad.install(segmentRows);
-                nameLoad.install(nameRows);
-                writerLoad.install(writerRows);
-                nextSerial = Math.max(nextSerial, counters.nextSerial());
-                log.advanceCommitTime(counters.lastCommitTimeMillis());
-            };
-        };
-    }
-
-    void evictRows(long committedCommandSerial) {
-        segments.evict(committedCommandSerial);
-        names.evict(committedCommandSerial);
-        writers.evict(committedCommandSerial);
+    /** Call it before the first mutation. */
+    void installCounters(Snapshot.Counters counters) {
+        nextSerial = Math.max(nextSerial, counters.nextSerial());
+        log.advanceCommitTime(counters.lastCommitTimeMillis());
     }
 
     SegmentState requireSegment(long segmentId, long commandSerial) {
         return Rejections.requireSegment(
-                segmentId, pinSegment(segmentId, commandSerial).getValue());
+                segmentId, rows.pinSegment(segmentId, commandSerial).getValue());
     }
 
     /** Returns the id of the new segment, or of the one that an earlier attempt with the same token created. */
@@ -126,7 +79,7 @@ final class StateMachine {
             long creationToken,
             OptionalLong expectedVersion,
             long commandSerial) {
-        RowCache.Entry<String, NameBinding> entry = names.pin(name, commandSerial);
+        RowCache.Entry<String, NameBinding> entry = rows.pinName(name, commandSerial);
         NameBinding existing = entry.getValue();
         if (existing != null) {
             if (creationToken != 0 && existing.creationToken() == creationToken) {
@@ -138,7 +91,7 @@ final class StateMachine {
         long segmentId = Math.multiplyExact(nextSerial++, Format.MAX_CONTAINERS) + containerId;
         var create = new LogOperation.CreateSegment(segmentId, name, retention, creationToken);
         entry.setValue(new NameBinding(segmentId, creationToken));
-        segments.put(segmentId, new SegmentState(create), commandSerial);
+        rows.putSegment(new SegmentState(create), commandSerial);
         log.addOperation(create, MemoryAccount.NAMED_OPERATION_BYTES);
         return segmentId;
     }
@@ -146,7 +99,7 @@ final class StateMachine {
     void changeSegment(SegmentState segment, LogOperation operation, long commandSerial) {
         segment.apply(operation);
         if (segment.isDeleted()) {
-            names.put(segment.getName(), null, commandSerial);
+            rows.removeName(segment.getName(), commandSerial);
             nameVersions.recordDeletion(segment.getName(), log.getOpenSlot());
         }
         log.addOperation(operation, MemoryAccount.NAMED_OPERATION_BYTES);
@@ -157,7 +110,7 @@ final class StateMachine {
         WriterKey key = opening.key();
         SegmentState segment = requireSegment(key.segmentId(), commandSerial);
         segment.checkAccess(scope);
-        RowCache.Entry<WriterKey, WriterState> entry = pinWriter(key, commandSerial);
+        RowCache.Entry<WriterKey, WriterState> entry = rows.pinWriter(key, commandSerial);
         WriterState writer = Objects.requireNonNullElseGet(entry.getValue(), WriterState::new);
         if (openToken != 0 && openToken == writer.getOpenToken()) {
             return new OpenedWriter(writer.getGeneration(), writer.getLastSequence());

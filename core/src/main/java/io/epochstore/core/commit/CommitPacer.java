@@ -10,7 +10,7 @@ import java.time.Duration;
  * chunk is due when the two fractions add up to one. Busy containers thus write more often, where a PUT shortens the
  * wait of the most bytes. The interval shrinks for a fast store, and grows on a node with many active containers.
  */
-public final class CommitPacer {
+final class CommitPacer {
     /** A longer interval would make waiting for the PUT's start by far the largest part of an append's latency. */
     private static final int MAX_LATENCIES_PER_INTERVAL = 3;
 
@@ -26,7 +26,7 @@ public final class CommitPacer {
 
     private long intervalStartNanos;
 
-    public CommitPacer(CommitPolicy policy, CommitActivity activity, Clock clock) {
+    CommitPacer(CommitPolicy policy, CommitActivity activity, Clock clock) {
         this.policy = policy;
         this.activity = activity;
         this.clock = clock;
@@ -36,7 +36,7 @@ public final class CommitPacer {
     }
 
     /** Returns the time until a chunk of {@code payloadBytes} is due, which is not positive after an idle interval. */
-    public long getDelayNanos(long payloadBytes) {
+    long getDelayNanos(long payloadBytes) {
         long earnedNanos = (long) ((double) intervalNanos * payloadBytes / policy.bytesPerCommit());
         return intervalStartNanos
                 + Math.max(policy.minInterval().toNanos(), intervalNanos - earnedNanos)
@@ -47,7 +47,7 @@ public final class CommitPacer {
      * Returns how long a due chunk waits for the next request to trigger its write. Under continuous load this saves the
      * timer's wake-up, and that request does not wait for the following chunk.
      */
-    public Duration getGracePeriod() {
+    Duration getGracePeriod() {
         return Duration.ofNanos(intervalNanos / GRACE_DIVISOR);
     }
 

@@ -14,6 +14,7 @@ import io.epochstore.core.segment.CommittedState;
 import io.epochstore.core.segment.LiveChunk;
 import io.epochstore.core.segment.MemoryAccount;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -66,7 +67,7 @@ public final class GroupCommit implements LogWriter.Listener {
     public GroupCommit(
             EpochContext context,
             CommitSettings settings,
-            CommitPacer pacer,
+            CommitActivity activity,
             CommitClock commitClock,
             CommittedState state,
             MemoryAccount account,
@@ -80,7 +81,8 @@ public final class GroupCommit implements LogWriter.Listener {
         this.confirmer = confirmer;
         this.listener = listener;
         this.timer = new OneShotTimer(context.executor(), this::writeIfDue);
-        this.pacer = pacer;
+        this.pacer = new CommitPacer(
+                settings.policy(), activity, context.environment().clock());
         this.writer = new LogWriter(
                 context.store(),
                 context.epoch(),
@@ -170,12 +172,20 @@ public final class GroupCommit implements LogWriter.Listener {
 
     /** Writes the open chunk if it is due and a slot is available. The first chunk after an idle interval is due at once. */
     public void writeIfDue() {
-        long delayNanos = pacer.getDelayNanos(open.payloadBytes);
-        if (delayNanos <= 0 || open.chargedBytes >= settings.targetChunkBytes()) {
+        long waitNanos = computeMaxWaitNanos(open.payloadBytes, open.chargedBytes);
+        if (waitNanos == 0) {
             writeIfSlotAvailable();
         } else if (!openBatch.isEmpty()) {
-            timer.startIfIdle(pacer.getGracePeriod().plusNanos(delayNanos));
+            timer.startIfIdle(Duration.ofNanos(waitNanos));
         }
+    }
+
+    /** Returns 0 if a chunk of this size is due, or else how long it waits unless a request triggers its write. */
+    public long computeMaxWaitNanos(long payloadBytes, long chargedBytes) {
+        long delayNanos = pacer.getDelayNanos(payloadBytes);
+        return delayNanos <= 0 || chargedBytes >= settings.targetChunkBytes()
+                ? 0
+                : delayNanos + pacer.getGracePeriod().toNanos();
     }
 
     private void writeIfSlotAvailable() {

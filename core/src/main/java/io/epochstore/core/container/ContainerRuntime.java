@@ -7,6 +7,7 @@ import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.MemoryPool.Priority;
+import io.epochstore.core.command.RowCacheBudget;
 import io.epochstore.core.commit.CommitActivity;
 import io.epochstore.core.gc.DeletionPacer;
 import io.epochstore.core.layout.ClusterRecord;
@@ -61,6 +62,7 @@ public final class ContainerRuntime implements ContainerFactory {
                         config.read()),
                 memoryPool.createBudget(memory.compactionBytes(), Priority.LOW),
                 new BlockCache(memory.blockCacheBytes()),
+                new RowCacheBudget(memory.rowCacheBytes()),
                 new DeletionPacer(environment.clock()),
                 new CommitActivity(environment.clock()));
     }

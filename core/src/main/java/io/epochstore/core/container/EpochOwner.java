@@ -12,6 +12,7 @@ import io.epochstore.core.command.CommandProcessor;
 import io.epochstore.core.command.NameVersions;
 import io.epochstore.core.commit.CommitClock;
 import io.epochstore.core.commit.CommitListener;
+import io.epochstore.core.commit.GroupCommit;
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.epoch.OwnershipConfirmer;
 import io.epochstore.core.query.SegmentQueries;
@@ -36,6 +37,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final LoadCounters load;
     private final int journalRecordsPerEpoch;
     private final CommittedState state;
+    private final GroupCommit log;
     private final CommandProcessor commands;
     private final SegmentQueries queries;
     private final TailRegistry tails;
@@ -69,16 +71,9 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 context.environment().clock(),
                 config.gc().maxClockSkew());
         var nameVersions = new NameVersions(recovered.logStart(), recovered.getLogHeaders());
-        commands = new CommandProcessor(
-                context,
-                config.commit(),
-                node.commitActivity(),
-                commitClock,
-                state,
-                nameVersions,
-                account,
-                confirmer,
-                this);
+        log = new GroupCommit(
+                context, config.commit(), node.commitActivity(), commitClock, state, account, confirmer, this);
+        commands = new CommandProcessor(context, config.commit(), state, nameVersions, node.rowCacheBudget(), log);
         queries = new SegmentQueries(context, state, confirmer, readers);
         tails = new TailRegistry(context, state, confirmer, readers);
         versions = new VersionSet(context, scope.getTableStore(), state, recovered.journal(), this::onNewVersion);
@@ -134,7 +129,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     /** Returns the first journal and log slots that are not known to be committed. Thread-safe. */
     TakeoverHint getPosition() {
         return new TakeoverHint(
-                context.epoch(), versions.getCurrent().journal().offset() + 1, commands.getCommittedOffset());
+                context.epoch(), versions.getCurrent().journal().offset() + 1, log.getCommittedOffset());
     }
 
     /** Returns the backlog from memory. Thread-safe. */

@@ -9,6 +9,7 @@ package io.epochstore.core.container;
  * @param readBytes the read-ahead of range reads and tail catch-ups
  * @param compactionBytes the inputs of compactions
  * @param blockCacheBytes table blocks, on the heap
+ * @param rowCacheBytes the segment, name and writer rows that mutations have used, on the heap
  */
 public record MemorySettings(
         long poolBytes,
@@ -16,12 +17,13 @@ public record MemorySettings(
         long recoveryBytes,
         long readBytes,
         long compactionBytes,
-        long blockCacheBytes) {
+        long blockCacheBytes,
+        long rowCacheBytes) {
     public static final MemorySettings DEFAULT =
-            new MemorySettings(1280 << 20, 960 << 20, 128 << 20, 224 << 20, 192 << 20, 128 << 20);
+            new MemorySettings(1280 << 20, 960 << 20, 128 << 20, 224 << 20, 192 << 20, 128 << 20, 64 << 20);
 
     public MemorySettings withAppendBytes(long newAppendBytes) {
         return new MemorySettings(
-                poolBytes, newAppendBytes, recoveryBytes, readBytes, compactionBytes, blockCacheBytes);
+                poolBytes, newAppendBytes, recoveryBytes, readBytes, compactionBytes, blockCacheBytes, rowCacheBytes);
     }
 }

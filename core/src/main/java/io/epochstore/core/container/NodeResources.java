@@ -1,6 +1,7 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.command.RowCacheBudget;
 import io.epochstore.core.commit.CommitActivity;
 import io.epochstore.core.gc.DeletionPacer;
 import io.epochstore.core.read.ReadResources;
@@ -27,5 +28,6 @@ record NodeResources(
         ReadResources reads,
         MemoryBudget compactionBudget,
         BlockCache blockCache,
+        RowCacheBudget rowCacheBudget,
         DeletionPacer deletionPacer,
         CommitActivity commitActivity) {}

@@ -9,14 +9,14 @@ import org.junit.jupiter.api.Test;
 class RowCacheTest {
     private static final List<String> KEYS = List.of("a", "b", "c");
 
-    private final RowCache<String, String> cache = new RowCache<>(2);
+    private final RowCache<String, String> cache = new RowCache<>(2, (_, _) -> 10);
 
     @Test
     void evictsTheOldestRowThatWasNotUsedAgain() {
         loadRows(KEYS, 1);
         loadRows(List.of("a"), 2);
 
-        cache.evict(2);
+        cache.evict(Long.MAX_VALUE, 2);
 
         assertThat(loadRows(KEYS, 3)).containsExactly("b");
     }
@@ -26,10 +26,19 @@ class RowCacheTest {
         loadRows(KEYS, 1);
         loadRows(KEYS, 2);
 
-        cache.evict(1);
-        cache.evict(1);
+        cache.evict(Long.MAX_VALUE, 1);
+        cache.evict(Long.MAX_VALUE, 1);
 
         assertThat(loadRows(KEYS, 3)).isEmpty();
+    }
+
+    @Test
+    void evictsDownToTheSizeLimit() {
+        loadRows(KEYS, 1);
+        cache.evict(15, 1);
+
+        assertThat(cache.getSizeBytes()).isEqualTo(10);
+        assertThat(loadRows(KEYS, 2)).containsExactly("a", "b");
     }
 
     /** Pins {@code keys}, and returns those that were not cached. */

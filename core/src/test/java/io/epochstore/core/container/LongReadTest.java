@@ -140,7 +140,8 @@ class LongReadTest {
                         memory.recoveryBytes(),
                         READ_BUDGET_BYTES,
                         memory.compactionBytes(),
-                        memory.blockCacheBytes()))
+                        memory.blockCacheBytes(),
+                        1 << 20))
                 .withRead(new ReadSettings(100, 4200, 128));
     }
 

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecoveryRegressionTest {
     private static final ContainerConfig WITHOUT_CACHES = ContainerConfig.DEFAULT
             .withTable(TableFixture.SMALL_SETTINGS)
-            .withMemory(new MemorySettings(1 << 30, 1 << 24, 1 << 24, 1 << 24, 1 << 24, 0))
+            .withMemory(new MemorySettings(1 << 30, 1 << 24, 1 << 24, 1 << 24, 1 << 24, 0, 1 << 20))
             .withCommit(new CommitSettings(
                     CommitPolicy.ofFixedInterval(Duration.ofMillis(10)), 1 << 20, 1 << 20, 512, 1 << 24, 0));
 

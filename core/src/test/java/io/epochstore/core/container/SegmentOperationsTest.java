@@ -152,7 +152,8 @@ class SegmentOperationsTest {
     @Test
     void openReadContinuesAfterItsChunksAreCompactedAndCollected() {
         runScenario(
-                ContainerConfig.DEFAULT.withMemory(new MemorySettings(1 << 30, 1 << 20, 1 << 20, 1, 1 << 20, 1 << 20)),
+                ContainerConfig.DEFAULT.withMemory(
+                        new MemorySettings(1 << 30, 1 << 20, 1 << 20, 1, 1 << 20, 1 << 20, 1 << 20)),
                 cluster -> {
                     Container container = cluster.openContainer("a");
                     Writer writer = cluster.createSegment(container, "truck");
