@@ -123,3 +123,29 @@ It took 31 CPU-minutes, or 6 minutes with 8 threads on a shared 32-core machine.
 | Response that showed a writer's expiry | 2,705 |
 | Retention seen paused by clock skew | 6,108 |
 | Takeover on a node with another container | 81,544 |
+
+## Mutants
+
+In one run of `mutants/check`, these 19 mutants were all caught within 425 seeds.
+
+| Mutant | Model | First invariant to fail |
+|---|---|---|
+| `ack-out-of-order` | fencing | `FencedEpochsHaveNoEffect` |
+| `append-drops-open-token` | none | `OnlyIdleWritersExpire` |
+| `audit-keeps-lowest-seal` | takeover | `FencedEpochsHaveNoEffect` |
+| `audit-own-seal` | takeover | `ExactlyGarbageIsDeleted` |
+| `audit-two-reads` | intents | `ExactlyGarbageIsDeleted` |
+| `collect-from-memtable` | intents | `ExactlyGarbageIsDeleted` |
+| `commit-time-steps-back` | none | `ReadsAreContiguous` |
+| `create-ignores-token` | none | `SegmentsAreCreatedOnce` |
+| `delete-before-mark` | fencing | `ExactlyGarbageIsDeleted` |
+| `delete-seal` | fencing | `AcknowledgedAppendsAreDurable` |
+| `duplicate-confirmed-by-404` | takeover | `AcknowledgedAppendsAreDurable` |
+| `expiry-ignores-node-clock` | none | `AcknowledgedAppendsAreDurable` |
+| `journal-assumed-dense` | takeover | `FencedEpochsHaveNoEffect` |
+| `prefetched-log-end` | takeover | `ExactlyGarbageIsDeleted` |
+| `retention-uses-replaced-policy` | none | `AcknowledgedAppendsAreDurable` |
+| `skip-journal-seal` | fencing | `FencedEpochsHaveNoEffect` |
+| `skip-log-seal` | fencing | `AcknowledgedAppendsAreDurable` |
+| `skip-suspect-interval` | none | `ReadsAreContiguous` |
+| `writer-expires-before-truncation` | none | `OnlyIdleWritersExpire` |

@@ -43,3 +43,17 @@ faults on the event loops. Background threads that kept 2 GiB resident ahead of 
 6 s runs on new processes, late responses were 32, 38 and 31 of about 1,750 without them, and 38, 36 and 45 with them, for
 more system CPU time. The change was discarded. Those counts are near the connection count of 38, which suggests JVM
 warm-up, but the cause is not established. Lateness also includes the time that the process waits for a core.
+
+## Capacity
+
+Single runs in memory mode with profile `none`, over loopback on a 32-core virtual machine that was also running builds.
+Transfers used 32 connections of a raw socket client and 8 MB objects with CRC32C.
+
+| Measurement | Result |
+|---|---|
+| 60 GB of PUTs into resident memory | 9.1 GB/s |
+| 60 GB of PUTs into new memory | 2.1 GB/s |
+| 12 GB of GETs, three runs | 6.4 to 11.3 GB/s |
+| 4 KiB PUTs, 64 connections | 31,000 per second |
+| Preload of 8 containers with 5.8 million chunks each | 5 s, 1.6 GB of tables |
+| Preload of one container with 58 million chunks, on two buckets | 21 s, 2.1 GB of tables |
