@@ -56,6 +56,7 @@ public final class RpcServer implements AutoCloseable {
             String clusterId,
             EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
+        CancellationLogFilter.installFilter();
         ServerCredentials credentials = security.getIdentity()
                 .map(RpcServer::createTlsCredentials)
                 .orElseGet(InsecureServerCredentials::create);
@@ -72,6 +73,7 @@ public final class RpcServer implements AutoCloseable {
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
                 .addStreamTracerFactory(new PartialRequestLimiter(MAX_PARTIAL_REQUEST_BYTES))
+                .addStreamTracerFactory(StreamResetter.TRACER_FACTORY)
                 .maxConcurrentCallsPerConnection(limits.maxStreamsPerConnection())
                 .maxInboundMetadataSize(MAX_HEADER_BYTES)
                 .maxConnectionIdle(IDLE_CONNECTION_TIMEOUT_MINUTES, TimeUnit.MINUTES)

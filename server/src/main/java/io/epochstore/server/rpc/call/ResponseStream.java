@@ -8,8 +8,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** The response side of a streaming call. Thread-safe. It must be created before the service method returns. */
 public final class ResponseStream<T> {
+    /** The {@code maxBufferedBytes} with which readiness means that everything has been sent. */
+    public static final int READY_WHEN_EMPTY = 1;
+
     private final ServerCallStreamObserver<T> observer;
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> streamClosure = new CompletableFuture<>();
 
     // Guarded by this.
     private CompletableFuture<Boolean> readiness = new CompletableFuture<>();
@@ -20,7 +24,8 @@ public final class ResponseStream<T> {
         this.observer = (ServerCallStreamObserver<T>) responseObserver;
         observer.setOnReadyThreshold(maxBufferedBytes);
         observer.setOnReadyHandler(() -> signalReadiness(true));
-        observer.setOnCancelHandler(this::signalTermination);
+        observer.setOnCancelHandler(this::signalClosure);
+observer.setOnCloseHandler(this::signalClosure);
     }
 
     /** Serializes {@code response} before it returns. Ignored after the call has ended. */
@@ -47,6 +52,11 @@ public final class ResponseStream<T> {
         Futures.addListener(termination, listener);
     }
 
+    /** Runs {@code listener} when the call has ended, and gRPC has also sent or discarded all its responses. */
+    public void addCloseListener(Runnable listener) {
+        Futures.addListener(streamClosure, listener);
+    }
+
     /** Makes the call receive a request only after {@link #requestNext}. */
     public void enableManualFlowControl() {
         observer.disableAutoRequest();
@@ -70,6 +80,11 @@ public final class ResponseStream<T> {
             }
         }
         signalTermination();
+    }
+
+    private void signalClosure() {
+        signalTermination();
+        streamClosure.complete(true);
     }
 
     private void signalTermination() {

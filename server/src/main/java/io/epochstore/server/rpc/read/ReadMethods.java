@@ -1,5 +1,10 @@
 package io.epochstore.server.rpc.read;
 
+import java.util.concurrent.Semaphore;
+import com.google.common.base.Ticker;
+import io.epochstore.server.listener.StreamResetter;
+import io.epochstore.protocol.v1.ReadRequest;
+import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
@@ -20,18 +25,25 @@ public final class ReadMethods {
     /** Also adds the budgets for bytes that have left their container and await a client to {@code memoryPool}. */
     public static List<ServerMethodDefinition<?, ?>> createDefinitions(
             RequestRouter router, MemoryPool memoryPool, Scheduler scheduler) {
-        var rangeReads =
-                new RangeReadHandler(scheduler, memoryPool.createBudget(RANGE_SEND_BYTES, MemoryPool.Priority.HIGH));
-        MemoryBudget subscriptionBudget = memoryPool.createBudget(SUBSCRIPTION_SEND_BYTES, MemoryPool.Priority.HIGH);
+        var readPermits = new Semaphore(RangeReadCall.MAX_CONCURRENT_READS);
+        var rangeBudget = new SendBudget(
+                memoryPool.createBudget(RANGE_SEND_BYTES, MemoryPool.Priority.HIGH), /* overdraftBytes= */ 0, Ticker.systemTicker());
+        var subscriptionBudget = new SendBudget(
+                memoryPool.createBudget(SUBSCRIPTION_SEND_BYTES, MemoryPool.Priority.HIGH),
+                /* overdraftBytes= */ SUBSCRIPTION_SEND_BYTES / 2, Ticker.systemTicker());
+        ServerCalls.ServerStreamingMethod<ReadRequest, PayloadResponse> read = (request, responses) ->
+                new RangeReadCall(router.restrictToCaller(), scheduler, openAccount(rangeBudget), request, responses).start(readPermits);
+        ServerCalls.BidiStreamingMethod<SubscribeRequest, PayloadResponse> subscribe =
+                responses -> new SubscribeCall(router.restrictToCaller(), openAccount(subscriptionBudget), responses);
         return List.of(
                 ServerMethodDefinition.create(
-                        replaceResponseMarshaller(SegmentServiceGrpc.getReadMethod()),
-                        ServerCalls.asyncServerStreamingCall((request, responses) ->
-                                rangeReads.startRead(router.restrictToCaller(), request, responses))),
+                        replaceResponseMarshaller(SegmentServiceGrpc.getReadMethod()), ServerCalls.asyncServerStreamingCall(read)),
                 ServerMethodDefinition.create(
-                        replaceResponseMarshaller(SegmentServiceGrpc.getSubscribeMethod()),
-                        ServerCalls.asyncBidiStreamingCall(responses ->
-                                new SubscribeCall(router.restrictToCaller(), subscriptionBudget, responses))));
+                        replaceResponseMarshaller(SegmentServiceGrpc.getSubscribeMethod()), ServerCalls.asyncBidiStreamingCall(subscribe)));
+    }
+
+    private static SendBudget.Account openAccount(SendBudget budget) {
+        return budget.openAccount(StreamResetter.getCurrent()::resetStream);
     }
 
     private static <Q> MethodDescriptor<Q, PayloadResponse> replaceResponseMarshaller(

@@ -49,7 +49,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
 
     private final RequestRouter router;
     private final ResponseStream<PayloadResponse> responses;
-    private final SendAccount sendAccount;
+    private final SendBudget.Account sendAccount;
     private final AtomicBoolean resumePending = new AtomicBoolean();
 
     // Guarded by this.
@@ -71,11 +71,10 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
 
     private record Attachment(Subscription subscription, TailSession session) {}
 
-    SubscribeCall(RequestRouter router, MemoryBudget sendBudget, StreamObserver<PayloadResponse> observer) {
+    SubscribeCall(RequestRouter router, SendBudget.Account sendAccount, StreamObserver<PayloadResponse> observer) {
         this.router = router;
-        this.sendAccount = new SendAccount(sendBudget);
-        // With a threshold of one byte, readiness means that everything has been sent.
-        this.responses = new ResponseStream<>(observer, 1);
+        this.sendAccount = sendAccount;
+        this.responses = new ResponseStream<>(observer, ResponseStream.READY_WHEN_EMPTY);
         this.batcher = new EventBatcher(responses::sendResponse);
         responses.addTerminationListener(this::closeSessions);
         responses.enableManualFlowControl();
@@ -136,7 +135,8 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
                 }
             }
         }
-        if (!drainPending) {
+        // An empty stream would count as drained at once, and so retry its throttled subscriptions without a delay.
+        if (!drainPending && sendAccount.getUnsentBytes() > 0) {
             awaitDrain();
         }
     }
@@ -273,7 +273,10 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
     }
 
     private synchronized void onDrained(boolean callOpen) {
-        if (callOpen && !responses.isReady()) {
+        if (!callOpen) {
+ return;
+}
+        if (!responses.isReady()) {
             awaitDrain();
             return;
         }
@@ -291,6 +294,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
         sessions.clear();
         attachments.clear();
         throttled.clear();
+        responses.addCloseListener(sendAccount::releaseAll);
     }
 
     private static final class Subscription {

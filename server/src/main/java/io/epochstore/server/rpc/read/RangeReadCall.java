@@ -1,0 +1,136 @@
+package io.epochstore.server.rpc.read;
+
+import static io.epochstore.protocol.Routing.getContainerOfSegment;
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.api.RangeRead;
+import io.epochstore.core.api.SegmentStore;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.ReadRequest;
+import io.epochstore.protocol.v1.ReadResponse;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.host.RequestException;
+import io.epochstore.server.rpc.call.RequestRouter;
+import io.epochstore.server.rpc.call.ResponseStream;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.CancellationException;
+
+/** One {@code Read} call. Confined to its task, which pulls from the container as fast as the client receives. */
+final class RangeReadCall {
+    static final int MAX_CONCURRENT_READS = 4096;
+    private static final int RESPONSE_BYTES = 1 << 20;
+
+    /** Small responses are queued up to this size, so that the task does not wait for each of them. */
+    private static final int MAX_BUFFERED_BYTES = 256 << 10;
+
+    private final RequestRouter router;
+    private final Scheduler scheduler;
+    private final SendBudget.Account sendAccount;
+    private final ReadRequest request;
+    private final int containerId;
+    private final ResponseStream<PayloadResponse> responses;
+    private long nextOffset;
+
+    RangeReadCall(
+            RequestRouter router,
+            Scheduler scheduler,
+            SendBudget.Account sendAccount,
+            ReadRequest request,
+            StreamObserver<PayloadResponse> observer) {
+        this.router = router;
+        this.scheduler = scheduler;
+        this.sendAccount = sendAccount;
+        this.request = request;
+        this.containerId = getContainerOfSegment(request.getSegmentId());
+        this.responses = new ResponseStream<>(observer, ResponseStream.READY_WHEN_EMPTY);
+        this.nextOffset = request.getOffset();
+    }
+
+    /** Starts the task, which holds one of the node's {@code readPermits} while it reads. */
+    void start(Semaphore readPermits) {
+        scheduler.start("range-read", () -> {
+            try {
+                sendRange(readPermits);
+            } catch (CancellationException _) {
+                // The client has cancelled the call, which is not an error.
+            } catch (RuntimeException | OutOfMemoryError failure) {
+                responses.sendResponse(new PayloadResponse(
+                        ReadResponse.newBuilder().setError(router.toError(containerId, failure)).build(), List.of()));
+            } finally {
+                responses.addCloseListener(sendAccount::releaseAll);
+                responses.finishCall(Status.OK);
+            }
+        });
+    }
+
+    private void sendRange(Semaphore readPermits) {
+        SegmentStore container = router.getContainer(containerId);
+        long maxLength = request.hasMaxLength() ? request.getMaxLength() : Long.MAX_VALUE;
+        if (!readPermits.tryAcquire()) {
+            throw new RequestException(
+                    ErrorReason.OVERLOADED, "the node already serves " + MAX_CONCURRENT_READS + " range reads");
+        }
+        long startNanos = System.nanoTime();
+        try (RangeRead read = scheduler.await(container.openRead(request.getSegmentId(), nextOffset, maxLength))) {
+            if (nextOffset == read.getEndOffset()) {
+                sendResponse(List.of(), read.getEndOffset());
+            }
+            while (nextOffset < read.getEndOffset()) {
+                ByteBuf bytes = scheduler.await(read.readNext()).orElseThrow();
+                try {
+                    if (nextOffset == request.getOffset()) {
+                        router.getMetrics().recordRead(startNanos);
+                    }
+                    sendBytes(bytes, read.getEndOffset());
+                } finally {
+                    bytes.release();
+                }
+            }
+        } finally {
+            readPermits.release();
+        }
+    }
+
+    private void sendBytes(ByteBuf bytes, long endOffset) {
+        if (!sendAccount.tryCharge(bytes.readableBytes())) {
+            throw new RequestException(ErrorReason.OVERLOADED, "the node's budget for unsent responses is exhausted");
+        }
+        while (bytes.isReadable()) {
+            int length = Math.min(RESPONSE_BYTES, bytes.readableBytes());
+            sendResponse(List.of(bytes.readSlice(length)), endOffset);
+            nextOffset += length;
+            if (sendAccount.getUnsentBytes() >= MAX_BUFFERED_BYTES) {
+                awaitTransmission();
+                sendAccount.recordProgress();
+            }
+        }
+        if (responses.isReady()) {
+            sendAccount.releaseAll();
+        }
+    }
+
+    private void sendResponse(List<ByteBuf> data, long endOffset) {
+        responses.sendResponse(new PayloadResponse(
+                ReadResponse.newBuilder().setOffset(nextOffset).setEndOffset(endOffset).build(), data));
+    }
+
+    /** Ends the call of a stalled client, which frees its read-ahead for others. */
+    private void awaitTransmission() {
+        CompletableFuture<Boolean> ready = responses.whenReady();
+        if (!scheduler.awaitCompletion(ready, SendBudget.STALL_TIMEOUT)) {
+            throw new RequestException(
+                    ErrorReason.OVERLOADED,
+                    "the client received no data for " + SendBudget.STALL_TIMEOUT.toSeconds() + " s");
+        }
+        if (!Futures.getCompleted(ready)) {
+            throw new CancellationException("the client cancelled the call");
+        }
+    }
+}
