@@ -20,7 +20,7 @@ public record MemorySettings(
         long blockCacheBytes,
         long rowCacheBytes) {
     public static final MemorySettings DEFAULT =
-            new MemorySettings(1280 << 20, 960 << 20, 128 << 20, 224 << 20, 192 << 20, 128 << 20, 64 << 20);
+            new MemorySettings(1152 << 20, 864 << 20, 128 << 20, 224 << 20, 192 << 20, 128 << 20, 64 << 20);
 
     public MemorySettings withAppendBytes(long newAppendBytes) {
         return new MemorySettings(
