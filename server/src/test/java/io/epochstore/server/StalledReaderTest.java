@@ -1,70 +1,43 @@
 package io.epochstore.server;
 
-import java.net.URI;
-import java.util.Scanner;
-import java.nio.charset.StandardCharsets;
-import java.io.UncheckedIOException;
-import java.util.stream.Stream;
-import com.google.common.base.Stopwatch;
+import static io.epochstore.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
-import io.epochstore.client.AdminClient;
-import io.epochstore.client.SegmentWriter;
-import io.epochstore.protocol.ProtocolLimits;
-import io.epochstore.protocol.v1.AppendHeader;
-import io.epochstore.protocol.v1.AppendRequest;
-import io.epochstore.protocol.v1.AppendResponse;
-import io.epochstore.protocol.v1.ErrorDetail;
-import io.epochstore.protocol.v1.ErrorReason;
-import io.epochstore.protocol.v1.ListSegmentsRequest;
-import io.epochstore.protocol.v1.OpenWriterItem;
-import io.epochstore.protocol.v1.OpenWriterRequest;
+
+import com.google.common.base.Stopwatch;
 import io.epochstore.protocol.v1.ReadRequest;
-import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SubscribeRequest;
-import io.epochstore.protocol.v1.SubscribeResponse;
-import io.epochstore.protocol.v1.SubscriptionEvent;
-import io.epochstore.protocol.v1.SubscriptionLimit;
-import io.epochstore.protocol.v1.SubscriptionStart;
-import io.grpc.ManagedChannel;
-import io.grpc.health.v1.HealthCheckRequest;
-import io.grpc.health.v1.HealthCheckResponse;
-import io.grpc.health.v1.HealthGrpc;
-import io.grpc.netty.NettyChannelBuilder;
-import io.grpc.stub.BlockingClientCall;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Collections;
-import java.util.Map;
-import java.util.Random;
-import java.util.TreeMap;
-import java.util.zip.CRC32C;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import static io.epochstore.server.TestCluster.waitUntil;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.netty.NettyChannelBuilder;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.logging.Handler;
-import java.util.logging.StreamHandler;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
+import java.util.logging.StreamHandler;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Clients that stop receiving, so that gRPC queues their responses on the node. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -83,7 +56,11 @@ class StalledReaderTest {
     static void startNode(@TempDir Path directory) throws IOException {
         cluster = new TestCluster(directory, new TestCluster.Size(1, 1, 1, 2), ALLOCATOR);
         segmentId = cluster.createSegment(0);
-        cluster.getClient().openWriter(segmentId).join().append(new byte[SEGMENT_BYTES]).join();
+        cluster.getClient()
+                .openWriter(segmentId)
+                .join()
+                .append(new byte[SEGMENT_BYTES])
+                .join();
     }
 
     @AfterAll
@@ -107,7 +84,10 @@ class StalledReaderTest {
 
     @Test
     void finishedReadsStayChargedUntilTheirResponsesAreSent() {
-        ReadRequest request = ReadRequest.newBuilder().setSegmentId(segmentId).setMaxLength(250 << 10).build();
+        ReadRequest request = ReadRequest.newBuilder()
+                .setSegmentId(segmentId)
+                .setMaxLength(250 << 10)
+                .build();
 
         for (int count = 0; count < 1000; count++) {
             startStalledRead(request);
@@ -119,7 +99,8 @@ class StalledReaderTest {
     @Test
     void subscriptionPollsForTheBudgetThatFinishedCallsStillHold() {
         // 24 responses of 4 MiB fill the budget and its overdraft.
-        List<StalledCall> finished = Stream.generate(() -> startSubscription(0)).limit(24).toList();
+        List<StalledCall> finished =
+                Stream.generate(() -> startSubscription(0)).limit(24).toList();
         for (StalledCall stalled : finished) {
             stalled.responding().join();
             stalled.call().halfClose();
@@ -128,7 +109,8 @@ class StalledReaderTest {
         Stopwatch stopwatch = Stopwatch.createStarted();
 
         StalledCall waiting = startSubscription(SEGMENT_BYTES - 1);
-        waitUntil("the last byte is sent, or read ten times",
+        waitUntil(
+                "the last byte is sent, or read ten times",
                 () -> waiting.responding().isDone() || getContainerReadBytes() >= initialBytes + 10);
 
         assertThat(waiting.responding()).isNotDone();
@@ -182,12 +164,14 @@ class StalledReaderTest {
     private <Q, R> StalledCall startCall(MethodDescriptor<Q, R> method, Q request) {
         var responding = new CompletableFuture<Boolean>();
         ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT);
-        call.start(new ClientCall.Listener<>() {
-            @Override
-            public void onHeaders(Metadata headers) {
-                responding.complete(true);
-            }
-        }, new Metadata());
+        call.start(
+                new ClientCall.Listener<>() {
+                    @Override
+                    public void onHeaders(Metadata headers) {
+                        responding.complete(true);
+                    }
+                },
+                new Metadata());
         call.sendMessage(request);
         return new StalledCall(call, responding);
     }

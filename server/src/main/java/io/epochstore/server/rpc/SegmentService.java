@@ -53,6 +53,7 @@ import java.util.function.Function;
 public final class SegmentService implements SegmentServiceGrpc.AsyncService, BindableService {
 
     private final RequestRouter router;
+    private final QueryLimiter queries = new QueryLimiter();
 
     /** The methods that carry segment data, which replace the generated ones. */
     private final ImmutableList<ServerMethodDefinition<?, ?>> payloadMethods;
@@ -105,10 +106,15 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         if (request.hasSegmentId()) {
             long segmentId = request.getSegmentId();
             respondWithSegment(
-                    getContainerOfSegment(segmentId), container -> container.getSegmentInfo(segmentId), responses);
+                    getContainerOfSegment(segmentId),
+                    container -> queries.startQuery(1, () -> container.getSegmentInfo(segmentId)),
+                    responses);
         } else {
             String name = request.getName();
-            respondWithSegment(router.getContainerOfName(name), container -> container.getSegmentInfo(name), responses);
+            respondWithSegment(
+                    router.getContainerOfName(name),
+                    container -> queries.startQuery(1, () -> container.getSegmentInfo(name)),
+                    responses);
         }
     }
 
@@ -157,7 +163,8 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         router.restrictToCaller()
                 .dispatchRequest(
                         getContainerOfSegment(request.getSegmentId()),
-                        container -> container.findOffset(request.getSegmentId(), request.getTimeMillis()),
+                        container -> queries.startQuery(
+                                1, () -> container.findOffset(request.getSegmentId(), request.getTimeMillis())),
                         offset -> completeCall(
                                 responses, response.setOffset(offset).build()),
                         error ->
@@ -206,14 +213,15 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                                 completeCall(responses, response.setError(error).build()));
     }
 
-    private static CompletableFuture<List<SegmentInfo>> listPage(Container container, ListSegmentsRequest request) {
+    private CompletableFuture<List<SegmentInfo>> listPage(Container container, ListSegmentsRequest request) {
         int pageSize = request.getPageSize();
         if (pageSize < 1 || pageSize > ProtocolLimits.MAX_LIST_PAGE_SIZE) {
             throw new RequestException(
                     ErrorReason.INVALID_ARGUMENT,
                     "page_size " + pageSize + " is outside the range 1 to " + ProtocolLimits.MAX_LIST_PAGE_SIZE);
         }
-        return container.listSegments(request.getNamePrefix(), request.getStartAfterName(), pageSize);
+        return queries.startQuery(
+                pageSize, () -> container.listSegments(request.getNamePrefix(), request.getStartAfterName(), pageSize));
     }
 
     private static RetentionPolicy toPolicy(RetentionLimits limits) {

@@ -1,28 +1,25 @@
 package io.epochstore.server.listener;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.Metadata;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
-import io.grpc.protobuf.services.HealthStatusManager;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import io.grpc.Status;
-import io.grpc.StatusException;
-import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StreamResetterTest {
@@ -38,25 +35,31 @@ class StreamResetterTest {
                 .addService(new WindowFillingService())
                 .build()
                 .start();
-        ManagedChannel channel = NettyChannelBuilder.forAddress(server.getListenSockets().getFirst())
+        ManagedChannel channel = NettyChannelBuilder.forAddress(
+                        server.getListenSockets().getFirst())
                 .flowControlWindow(WINDOW_BYTES)
                 .usePlaintext()
                 .build();
         try {
             var status = new CompletableFuture<Status>();
-ClientCall<HealthCheckRequest, HealthCheckResponse> call = channel.newCall(HealthGrpc.getWatchMethod(), CallOptions.DEFAULT);
-call.start(new ClientCall.Listener<>() {
-@Override
-public void onClose(Status finalStatus, Metadata trailers) { status.complete(finalStatus); }
-}, new Metadata());
-call.sendMessage(HealthCheckRequest.getDefaultInstance());
-call.halfClose();
+            ClientCall<HealthCheckRequest, HealthCheckResponse> call =
+                    channel.newCall(HealthGrpc.getWatchMethod(), CallOptions.DEFAULT);
+            call.start(
+                    new ClientCall.Listener<>() {
+                        @Override
+                        public void onClose(Status finalStatus, Metadata trailers) {
+                            status.complete(finalStatus);
+                        }
+                    },
+                    new Metadata());
+            call.sendMessage(HealthCheckRequest.getDefaultInstance());
+            call.halfClose();
 
             finishedCall.join().resetStream();
 
             cancellation.join();
-call.request(Integer.MAX_VALUE);
-assertThat(status.join().getCode()).isEqualTo(Status.Code.CANCELLED);
+            call.request(Integer.MAX_VALUE);
+            assertThat(status.join().getCode()).isEqualTo(Status.Code.CANCELLED);
         } finally {
             channel.shutdownNow();
             server.shutdownNow();
@@ -66,7 +69,8 @@ assertThat(status.join().getCode()).isEqualTo(Status.Code.CANCELLED);
     private final class WindowFillingService extends HealthGrpc.HealthImplBase {
         @Override
         public void watch(HealthCheckRequest request, StreamObserver<HealthCheckResponse> responses) {
-            ((ServerCallStreamObserver<HealthCheckResponse>) responses).setOnCancelHandler(() -> cancellation.complete(true));
+            ((ServerCallStreamObserver<HealthCheckResponse>) responses)
+                    .setOnCancelHandler(() -> cancellation.complete(true));
             for (int count = 0; count < WINDOW_BYTES; count++) {
                 responses.onNext(HealthCheckResponse.getDefaultInstance());
             }

@@ -25,7 +25,7 @@ public final class ResponseStream<T> {
         observer.setOnReadyThreshold(maxBufferedBytes);
         observer.setOnReadyHandler(() -> signalReadiness(true));
         observer.setOnCancelHandler(this::signalClosure);
-observer.setOnCloseHandler(this::signalClosure);
+        observer.setOnCloseHandler(this::signalClosure);
     }
 
     /** Serializes {@code response} before it returns. Ignored after the call has ended. */

@@ -1,10 +1,9 @@
 package io.epochstore.server.rpc.read;
 
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
-import io.epochstore.core.api.MemoryBudget;
+
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentStore;
-import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
@@ -16,11 +15,10 @@ import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBuf;
-import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.CancellationException;
 
 /** One {@code Read} call. Confined to its task, which pulls from the container as fast as the client receives. */
 final class RangeReadCall {
@@ -62,7 +60,10 @@ final class RangeReadCall {
                 // The client has cancelled the call, which is not an error.
             } catch (RuntimeException | OutOfMemoryError failure) {
                 responses.sendResponse(new PayloadResponse(
-                        ReadResponse.newBuilder().setError(router.toError(containerId, failure)).build(), List.of()));
+                        ReadResponse.newBuilder()
+                                .setError(router.toError(containerId, failure))
+                                .build(),
+                        List.of()));
             } finally {
                 responses.addCloseListener(sendAccount::releaseAll);
                 responses.finishCall(Status.OK);
@@ -118,7 +119,11 @@ final class RangeReadCall {
 
     private void sendResponse(List<ByteBuf> data, long endOffset) {
         responses.sendResponse(new PayloadResponse(
-                ReadResponse.newBuilder().setOffset(nextOffset).setEndOffset(endOffset).build(), data));
+                ReadResponse.newBuilder()
+                        .setOffset(nextOffset)
+                        .setEndOffset(endOffset)
+                        .build(),
+                data));
     }
 
     /** Ends the call of a stalled client, which frees its read-ahead for others. */

@@ -1,19 +1,18 @@
 package io.epochstore.server.rpc.read;
 
-import java.util.concurrent.Semaphore;
 import com.google.common.base.Ticker;
-import io.epochstore.server.listener.StreamResetter;
-import io.epochstore.protocol.v1.ReadRequest;
-import io.epochstore.protocol.v1.SubscribeRequest;
-import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
+import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.listener.StreamResetter;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.stub.ServerCalls;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 
 /** Binds {@code Read} and {@code Subscribe}, with a response marshaller that keeps the payloads off the heap. */
 public final class ReadMethods {
@@ -27,19 +26,25 @@ public final class ReadMethods {
             RequestRouter router, MemoryPool memoryPool, Scheduler scheduler) {
         var readPermits = new Semaphore(RangeReadCall.MAX_CONCURRENT_READS);
         var rangeBudget = new SendBudget(
-                memoryPool.createBudget(RANGE_SEND_BYTES, MemoryPool.Priority.HIGH), /* overdraftBytes= */ 0, Ticker.systemTicker());
+                memoryPool.createBudget(RANGE_SEND_BYTES, MemoryPool.Priority.HIGH),
+                /* overdraftBytes= */ 0,
+                Ticker.systemTicker());
         var subscriptionBudget = new SendBudget(
                 memoryPool.createBudget(SUBSCRIPTION_SEND_BYTES, MemoryPool.Priority.HIGH),
-                /* overdraftBytes= */ SUBSCRIPTION_SEND_BYTES / 2, Ticker.systemTicker());
+                /* overdraftBytes= */ SUBSCRIPTION_SEND_BYTES / 2,
+                Ticker.systemTicker());
         ServerCalls.ServerStreamingMethod<ReadRequest, PayloadResponse> read = (request, responses) ->
-                new RangeReadCall(router.restrictToCaller(), scheduler, openAccount(rangeBudget), request, responses).start(readPermits);
+                new RangeReadCall(router.restrictToCaller(), scheduler, openAccount(rangeBudget), request, responses)
+                        .start(readPermits);
         ServerCalls.BidiStreamingMethod<SubscribeRequest, PayloadResponse> subscribe =
                 responses -> new SubscribeCall(router.restrictToCaller(), openAccount(subscriptionBudget), responses);
         return List.of(
                 ServerMethodDefinition.create(
-                        replaceResponseMarshaller(SegmentServiceGrpc.getReadMethod()), ServerCalls.asyncServerStreamingCall(read)),
+                        replaceResponseMarshaller(SegmentServiceGrpc.getReadMethod()),
+                        ServerCalls.asyncServerStreamingCall(read)),
                 ServerMethodDefinition.create(
-                        replaceResponseMarshaller(SegmentServiceGrpc.getSubscribeMethod()), ServerCalls.asyncBidiStreamingCall(subscribe)));
+                        replaceResponseMarshaller(SegmentServiceGrpc.getSubscribeMethod()),
+                        ServerCalls.asyncBidiStreamingCall(subscribe)));
     }
 
     private static SendBudget.Account openAccount(SendBudget budget) {

@@ -3,7 +3,6 @@ package io.epochstore.server.rpc.read;
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 
-import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.SegmentStore;
 import io.epochstore.core.api.TailEvent;
 import io.epochstore.core.api.TailListener;
@@ -274,8 +273,8 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
 
     private synchronized void onDrained(boolean callOpen) {
         if (!callOpen) {
- return;
-}
+            return;
+        }
         if (!responses.isReady()) {
             awaitDrain();
             return;

@@ -1,13 +1,14 @@
 package io.epochstore.server.rpc.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
 import io.epochstore.core.api.MemoryBudget;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import com.google.common.base.Ticker;
-import java.util.ArrayList;
 
 class SendBudgetTest {
     private final MemoryBudget memory = MemoryBudget.createStandalone(1000);
@@ -22,7 +23,8 @@ class SendBudgetTest {
 
     @Test
     void unsentDataOfManyStalledStreamsIsBounded() {
-        List<SendBudget.Account> accounts = Stream.generate(() -> openAccount("stalled")).limit(100).toList();
+        List<SendBudget.Account> accounts =
+                Stream.generate(() -> openAccount("stalled")).limit(100).toList();
 
         accounts.forEach(account -> IntStream.range(0, 20).forEach(_ -> account.tryCharge(100)));
 
