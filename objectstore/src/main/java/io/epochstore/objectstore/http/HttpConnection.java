@@ -7,13 +7,18 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.EOFException;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -29,21 +34,30 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final Duration stallTimeout;
     private final long connectedNanos;
     private final AtomicBoolean idle = new AtomicBoolean();
-    private volatile long lastProgressNanos;
     private @Nullable Exchange exchange;
 
-    HttpConnection(Channel channel, Clock clock, Duration stallTimeout) {
+    private HttpConnection(Channel channel, Clock clock, Duration stallTimeout) {
         this.channel = channel;
         this.clock = clock;
         this.stallTimeout = stallTimeout;
         this.connectedNanos = clock.nanoTime();
-        this.lastProgressNanos = connectedNanos;
+    }
+
+    /** Completes the pipeline of a connected {@code channel}, and returns a connection that the caller has acquired. */
+    static HttpConnection attachTo(Channel channel, Clock clock, Duration stallTimeout) {
+        var connection = new HttpConnection(channel, clock, stallTimeout);
+        var timeouts = new IdleStateHandler(
+                /* readerIdleTime= */ MAX_IDLE_TIME.toNanos(),
+                /* writerIdleTime= */ 0,
+                /* allIdleTime= */ stallTimeout.toNanos(),
+                TimeUnit.NANOSECONDS);
+        channel.pipeline().addFirst(timeouts).addLast(connection);
+        return connection;
     }
 
     /** Starts an exchange. The caller keeps its reference to {@code body} until the result completes. */
-    CompletableFuture<FullHttpResponse> send(byte[] head, ByteBuf body) {
+    CompletableFuture<FullHttpResponse> send(HttpRequest head, ByteBuf body) {
         var response = new CompletableFuture<FullHttpResponse>();
-        recordProgress();
         try {
             channel.eventLoop().execute(() -> startExchange(head, body, response));
         } catch (RejectedExecutionException shutDown) {
@@ -52,8 +66,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         return response;
     }
 
-    private void startExchange(byte[] head, ByteBuf body, CompletableFuture<FullHttpResponse> response) {
-        var writer = new RequestWriter(channel, body, this::recordProgress);
+    private void startExchange(HttpRequest head, ByteBuf body, CompletableFuture<FullHttpResponse> response) {
+        var writer = new RequestWriter(channel, body);
         exchange = new Exchange(writer, new ResponseAssembler(channel.alloc()), response);
         if (channel.isActive()) {
             writer.start(head);
@@ -77,19 +91,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         return true;
     }
 
-    /** Closes the connection if it has been idle or stalled for too long. */
-    void checkTimeouts() {
-        if (isSilentFor(MAX_IDLE_TIME) && idle.compareAndSet(true, false)) {
-            close();
-        } else if (!idle.get() && isSilentFor(stallTimeout)) {
-            channel.eventLoop().execute(() -> {
-                if (exchange != null && isSilentFor(stallTimeout)) {
-                    fail(new SocketTimeoutException("no progress for " + stallTimeout.toMillis() + " ms"));
-                }
-            });
-        }
-    }
-
     void close() {
         var _ = channel.close();
     }
@@ -106,7 +107,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (current == null) {
             throw new ProtocolException("response without a request");
         }
-        recordProgress();
         FullHttpResponse response = current.assembler().add(message);
         if (response != null) {
             exchange = null;
@@ -114,6 +114,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 close();
             }
             current.response().complete(response);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (!(event instanceof IdleStateEvent timeout)) {
+            context.fireUserEventTriggered(event);
+        } else if (timeout.state() == IdleState.ALL_IDLE && exchange != null) {
+            fail(new SocketTimeoutException("no progress for " + stallTimeout.toMillis() + " ms"));
+        } else if (timeout.state() == IdleState.READER_IDLE && tryAcquire()) {
+            close();
         }
     }
 
@@ -135,14 +146,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             current.assembler().discard();
             current.response().completeExceptionally(cause);
         }
-    }
-
-    private void recordProgress() {
-        lastProgressNanos = clock.nanoTime();
-    }
-
-    private boolean isSilentFor(Duration duration) {
-        return clock.nanoTime() - lastProgressNanos > duration.toNanos();
     }
 
     private record Exchange(

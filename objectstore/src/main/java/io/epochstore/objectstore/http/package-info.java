@@ -1,4 +1,4 @@
-/** A pooled, blocking HTTP/1.1 client on Netty that does not copy request or response bodies. */
+/** A pooled HTTP/1.1 client on Netty that does not copy request or response bodies. */
 @NullMarked
 package io.epochstore.objectstore.http;
 

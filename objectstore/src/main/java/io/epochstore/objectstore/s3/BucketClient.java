@@ -3,13 +3,13 @@ package io.epochstore.objectstore.s3;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.http.HttpTransport;
-import io.epochstore.objectstore.http.RequestHead;
 import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +63,7 @@ final class BucketClient implements AutoCloseable {
 
     /** Blocks until {@code call} has a result. */
     <T> T executeCall(S3Call<T> call) {
-        RequestHead head;
+        HttpRequest head;
         try {
             head = signer.sign(call.request(), getSigningTimeMillis());
         } catch (SdkException failure) {
@@ -74,7 +74,7 @@ final class BucketClient implements AutoCloseable {
 
     /** Does not block. Starts a task of {@code scheduler} only if the credentials must be resolved first. */
     <T> CompletableFuture<T> startCall(S3Call<T> call, Scheduler scheduler) {
-        RequestHead head = signer.trySign(call.request(), getSigningTimeMillis());
+        HttpRequest head = signer.trySign(call.request(), getSigningTimeMillis());
         if (head == null) {
             return scheduler.fork("store-request", () -> executeCall(call));
         }
@@ -96,9 +96,10 @@ final class BucketClient implements AutoCloseable {
         return storeClock.estimateTimeMillis().orElseGet(clock::currentTimeMillis);
     }
 
-    private CompletableFuture<FullHttpResponse> sendRequest(RequestHead head, ByteBuf body) {
+    private CompletableFuture<FullHttpResponse> sendRequest(HttpRequest head, ByteBuf body) {
         long startNanos = clock.nanoTime();
-        return transport.send(head.addHeader("user-agent", userAgent), body).thenApply(response -> {
+        head.headers().set(HttpHeaderNames.USER_AGENT, userAgent);
+        return transport.send(head, body).thenApply(response -> {
             Long dateMillis = dateParser.parseMillis(response.headers().get(HttpHeaderNames.DATE));
             if (dateMillis != null) {
                 storeClock.recordResponse(startNanos, dateMillis);

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
-import io.epochstore.objectstore.http.RequestHead;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -49,13 +51,13 @@ final class RequestSigner {
     }
 
     /** Completes {@code request} and signs it at {@code timeMillis}. May block while the credentials are refreshed. */
-    RequestHead sign(S3Request request, long timeMillis) {
+    HttpRequest sign(S3Request request, long timeMillis) {
         return signInContext(request, resolveContext(TimeUnit.MILLISECONDS.toSeconds(timeMillis)));
     }
 
     /** Signs with the credentials and time of a recent {@link #sign} call, or returns null if there was none. Never blocks. */
     @Nullable
-    RequestHead trySign(S3Request request, long timeMillis) {
+    HttpRequest trySign(S3Request request, long timeMillis) {
         SigningContext context = cachedContext;
         if (context == null
                 || Math.abs(TimeUnit.MILLISECONDS.toSeconds(timeMillis) - context.epochSecond())
@@ -65,7 +67,7 @@ final class RequestSigner {
         return signInContext(request, context);
     }
 
-    private RequestHead signInContext(S3Request request, SigningContext context) {
+    private HttpRequest signInContext(S3Request request, SigningContext context) {
         request.putHeader("host", hostHeader)
                 .putHeader("x-amz-content-sha256", UNSIGNED_PAYLOAD)
                 .putHeader("x-amz-date", context.timestamp());
@@ -74,10 +76,11 @@ final class RequestSigner {
         }
         String path = request.getEncodedPath();
         String query = request.formatQuery();
-        var head = new RequestHead(request.getMethod(), query.isEmpty() ? path : path + "?" + query);
+        var head = new DefaultHttpRequest(
+                HttpVersion.HTTP_1_1, request.getMethod(), query.isEmpty() ? path : path + "?" + query);
         var canonicalHeaders = new StringBuilder(256);
         for (Map.Entry<String, String> header : request.getHeaders().entrySet()) {
-            head.addHeader(header.getKey(), header.getValue());
+            head.headers().add(header.getKey(), header.getValue());
             canonicalHeaders
                     .append(header.getKey())
                     .append(':')
@@ -92,11 +95,14 @@ final class RequestSigner {
                 context.timestamp(),
                 context.scope(),
                 Hashing.sha256().hashBytes(canonicalRequest).toString());
-        return head.addHeader(
-                "authorization",
-                ALGORITHM + " Credential=" + context.credentials().accessKeyId().strip() + "/" + context.scope()
-                        + ", SignedHeaders=" + headerNames + ", Signature="
-                        + context.hmac().hashBytes(stringToSign));
+        head.headers()
+                .add(
+                        "authorization",
+                        ALGORITHM + " Credential="
+                                + context.credentials().accessKeyId().strip() + "/" + context.scope()
+                                + ", SignedHeaders=" + headerNames + ", Signature="
+                                + context.hmac().hashBytes(stringToSign));
+        return head;
     }
 
     private SigningContext resolveContext(long epochSecond) {

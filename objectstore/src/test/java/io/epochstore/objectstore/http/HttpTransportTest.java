@@ -10,19 +10,24 @@ import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManagerFactory;
@@ -101,6 +106,25 @@ class HttpTransportTest {
         }
     }
 
+    @Test
+    void closeFailsCurrentAndLaterRequests() throws IOException {
+        try (var silentServer = new ServerSocket(0, 2, InetAddress.getLoopbackAddress())) {
+            connect("http://127.0.0.1:" + silentServer.getLocalPort(), LONG_TIMEOUT);
+            CompletableFuture<FullHttpResponse> response = transport.send(
+                    new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"), Unpooled.EMPTY_BUFFER);
+            try (Socket socket = silentServer.accept()) {
+                assertThat(socket.getInputStream().read()).isEqualTo('G');
+                transport.close();
+                assertThatIOException()
+                        .isThrownBy(() -> HttpTransport.awaitResponse(response))
+                        .withMessageContaining("before the end of the response");
+            }
+            assertThatIOException()
+                    .isThrownBy(() -> assertEcho("/fixed", 1))
+                    .withMessageContaining("before the request");
+        }
+    }
+
     private void connect(String origin, Duration stallTimeout) {
         transport =
                 new HttpTransport(URI.create(origin), stallTimeout, SystemEnvironment.create(), eventLoops, allocator);
@@ -109,7 +133,7 @@ class HttpTransportTest {
     private void assertEcho(String path, int length) throws IOException {
         byte[] bytes = new byte[length];
         new Random(length).nextBytes(bytes);
-        var request = new RequestHead(HttpMethod.PUT, path);
+        var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, path);
         ByteBuf body = allocator.buffer(length).writeBytes(bytes);
         try {
             FullHttpResponse response = HttpTransport.awaitResponse(transport.send(request, body));

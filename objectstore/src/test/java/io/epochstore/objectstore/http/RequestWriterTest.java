@@ -8,15 +8,17 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RequestWriterTest {
     @Test
-    void reportsProgressWithinAWindowAndRetainsTheBodyUntilItsEnd() {
+    void writesSlicesSeparatelyAndRetainsTheBodyUntilItsEnd() {
         Queue<ChannelPromise> pendingWrites = new ArrayDeque<>();
         var channel = new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
             @Override
@@ -26,15 +28,13 @@ class RequestWriterTest {
             }
         });
         ByteBuf body = Unpooled.wrappedBuffer(new byte[1 << 20]);
-        var progressCount = new AtomicInteger();
-        var writer = new RequestWriter(channel, body, progressCount::incrementAndGet);
-        writer.start(new byte[1]);
-        assertThat(progressCount).hasValue(0);
+        var writer = new RequestWriter(channel, body);
 
-        // The head and the first slice.
-        pendingWrites.remove().trySuccess();
-        pendingWrites.remove().trySuccess();
-        assertThat(progressCount).hasValue(1);
+        writer.start(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/"));
+        assertThat(pendingWrites).as("the head, 8 slices and the end").hasSize(10);
+        while (pendingWrites.size() > 1) {
+            pendingWrites.remove().trySuccess();
+        }
         assertThat(writer.isComplete()).isFalse();
         assertThat(body.refCnt()).isEqualTo(2);
 

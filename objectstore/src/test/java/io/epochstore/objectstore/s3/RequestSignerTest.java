@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.epochstore.objectstore.http.RequestHead;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
+import com.google.common.base.Throwables;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -92,7 +88,7 @@ class RequestSignerTest {
                         .putHeader("x-amz-checksum-crc32c", "AAAAAA==")
                         .putHeader("If-None-Match", "*")
                         .build();
-                assertThat(parseHeaders(signer.sign(request, timeMillis)).get("Authorization"))
+                assertThat(signer.sign(request, timeMillis).headers().get("Authorization"))
                         .isEqualTo(computeSdkAuthorization(sdkRequest, identity, timeMillis));
             }
         }
@@ -105,17 +101,19 @@ class RequestSignerTest {
         var request = new S3Request(HttpMethod.GET, "");
         assertThat(signer.trySign(request, 0)).isNull();
         HttpHeaders expected = signRequest(signer);
-        assertThat(parseHeaders(signer.trySign(request, 5000))).isEqualTo(expected);
+        assertThat(signer.trySign(request, 5000).headers()).isEqualTo(expected);
         assertThat(signer.trySign(request, 6000)).isNull();
     }
 
     @Test
     void refusesLineBreakInHeaderValue() {
         BucketEndpoint endpoint = BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1"));
-        var signer = new RequestSigner(endpoint, () -> AwsSessionCredentials.create("id", "secret", "one\r\ntwo"));
+        var signer = new RequestSigner(endpoint, () -> AwsSessionCredentials.create("id", "secret", "one\r\nhunter2"));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> signRequest(signer))
-                .withMessage("the value of header x-amz-security-token contains a line break");
+                .withMessageContaining("x-amz-security-token")
+                .satisfies(failure ->
+                        assertThat(Throwables.getStackTraceAsString(failure)).doesNotContain("hunter2"));
     }
 
     private static String computeSdkAuthorization(SdkHttpRequest request, AwsCredentials identity, long timeMillis) {
@@ -136,14 +134,6 @@ class RequestSignerTest {
     }
 
     private static HttpHeaders signRequest(RequestSigner signer) {
-        return parseHeaders(signer.sign(new S3Request(HttpMethod.GET, ""), 0));
-    }
-
-    private static HttpHeaders parseHeaders(RequestHead head) {
-        var channel = new EmbeddedChannel(new HttpRequestDecoder());
-        channel.writeInbound(Unpooled.wrappedBuffer(head.encode(0)));
-        HttpRequest request = channel.readInbound();
-        channel.finishAndReleaseAll();
-        return request.headers();
+        return signer.sign(new S3Request(HttpMethod.GET, ""), 0).headers();
     }
 }

@@ -1,0 +1,120 @@
+package io.epochstore.objectstore.http;
+
+import io.epochstore.runtime.eventloop.EventLoopPool;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestEncoder;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.random.RandomGenerator;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Opens channels to one HTTP origin. TLS uses the JVM's trust store and verifies the host name. Thread-safe. */
+final class Connector {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+    /** TLS writes at most the high mark in one system call, which by default is 64 KiB. */
+    private static final WriteBufferWaterMark SOCKET_WRITE_BYTES = new WriteBufferWaterMark(0, 512 << 10);
+
+    /** A TLS connection cannot read in place, and by default reads at most 64 KiB in one system call. */
+    private static final int MAX_TLS_READ_BYTES = 512 << 10;
+
+    private final String host;
+    private final int port;
+    private final @Nullable SslContext sslContext;
+    private final RandomGenerator random;
+    private final Bootstrap bootstrap;
+
+    Connector(URI origin, RandomGenerator random, ByteBufAllocator allocator) {
+        boolean secure = origin.getScheme().equals("https");
+        this.host = origin.getHost();
+        this.port = origin.getPort() >= 0 ? origin.getPort() : secure ? 443 : 80;
+        this.sslContext = secure ? createSslContext() : null;
+        this.random = random;
+        this.bootstrap = new Bootstrap()
+                .channelFactory(EventLoopPool::createSocketChannel)
+                .option(ChannelOption.ALLOCATOR, allocator)
+                // A server may answer and close before it has read the body. That answer must still be read.
+                .option(ChannelOption.AUTO_CLOSE, false)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis());
+    }
+
+    /**
+     * Blocks until one of the host's addresses accepts a connection. A random order spreads the load. A name such as
+     * localhost may also have addresses of an IP version on which the server does not listen.
+     */
+    Channel openChannel(EventLoop eventLoop) throws IOException {
+        List<InetAddress> addresses = Arrays.asList(InetAddress.getAllByName(host));
+        Collections.shuffle(addresses, random);
+        var failures = new StringJoiner("; ");
+        for (InetAddress address : addresses) {
+            ChannelFuture connected = bootstrap
+                    .clone(eventLoop)
+                    .handler(new PipelineInitializer())
+                    .connect(address, port)
+                    .awaitUninterruptibly();
+            if (connected.isSuccess()) {
+                return connected.channel();
+            }
+            failures.add(connected.cause().getMessage());
+            if (connected.cause() instanceof ConnectTimeoutException) {
+                // One request waits for at most one timeout. Its retry chooses an address again.
+                break;
+            }
+        }
+        throw new IOException("cannot connect to " + host + ":" + port + ": " + failures);
+    }
+
+    private static SslContext createSslContext() {
+        try {
+            return SslContextBuilder.forClient()
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .build();
+        } catch (SSLException failure) {
+            throw new UncheckedIOException("cannot initialize TLS", failure);
+        }
+    }
+
+    private final class PipelineInitializer extends ChannelInitializer<Channel> {
+        @Override
+        protected void initChannel(Channel channel) {
+            if (sslContext != null) {
+                SslHandler tls = sslContext.newHandler(channel.alloc(), host, port);
+                // Encrypts each written buffer as it is, instead of first copying it into buffers of 16 KiB.
+                tls.setWrapDataSize(0);
+                channel.pipeline().addLast(tls);
+                channel.config()
+                        .setWriteBufferWaterMark(SOCKET_WRITE_BYTES)
+                        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 16 << 10, MAX_TLS_READ_BYTES)
+                                .maxMessagesPerRead(4));
+            } else {
+                channel.config().setRecvByteBufAllocator(new InPlaceReceiveAllocator(channel.pipeline()));
+            }
+            channel.pipeline()
+                    .addLast(
+                            new HttpRequestEncoder(),
+                            new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE)));
+        }
+    }
+}
