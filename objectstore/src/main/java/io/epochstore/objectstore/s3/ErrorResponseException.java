@@ -3,7 +3,6 @@ package io.epochstore.objectstore.s3;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
-import java.util.List;
 
 /** An error that the store reported, with any HTTP status. */
 final class ErrorResponseException extends IOException {
@@ -37,7 +36,7 @@ final class ErrorResponseException extends IOException {
         try {
             return S3Xml.parse(response.content());
         } catch (IOException _) {
-            return new S3Xml(ROOT_NAME, "", List.of());
+            return S3Xml.EMPTY;
         }
     }
 

@@ -114,11 +114,12 @@ final class S3Responses {
     private static S3Xml decodeDocument(FullHttpResponse response, String rootNamePattern) throws IOException {
         requireSuccessStatus(response);
         S3Xml root = S3Xml.parse(response.content());
-        if (root.name().equals(ErrorResponseException.ROOT_NAME)) {
+        if (root.getName().equals(ErrorResponseException.ROOT_NAME)) {
             throw ErrorResponseException.decode(response);
         }
-        if (!root.name().matches(rootNamePattern)) {
-            throw new ProtocolException("response has root element " + root.name() + "; expected " + rootNamePattern);
+        if (!root.getName().matches(rootNamePattern)) {
+            throw new ProtocolException(
+                    "response has root element " + root.getName() + "; expected " + rootNamePattern);
         }
         return root;
     }

@@ -6,27 +6,21 @@ import com.google.common.xml.XmlEscapers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import javax.xml.stream.XMLInputFactory;
-import javax.xml.stream.XMLStreamConstants;
-import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLStreamReader;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.protocols.query.unmarshall.XmlDomParser;
+import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 
 /** An element of one of S3's XML documents, which have no attributes of interest and no mixed content. */
-record S3Xml(String name, String text, List<S3Xml> children) {
-    private static final int MAX_DEPTH = 16;
+record S3Xml(XmlElement element) {
+    static final S3Xml EMPTY = new S3Xml(XmlElement.empty());
 
     /** Returns the root element of {@code document}. */
     static S3Xml parse(ByteBuf document) throws IOException {
-        XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
-        factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         try {
-            XMLStreamReader reader = factory.createXMLStreamReader(new ByteBufInputStream(document.duplicate()));
-            reader.nextTag();
-            return readElement(reader, 0);
-        } catch (XMLStreamException failure) {
+            return new S3Xml(XmlDomParser.parse(new ByteBufInputStream(document.duplicate())));
+        } catch (SdkClientException failure) {
             throw new IOException("response is not a valid XML document", failure);
         }
     }
@@ -42,34 +36,17 @@ record S3Xml(String name, String text, List<S3Xml> children) {
                 .getBytes(UTF_8);
     }
 
+    String getName() {
+        return element.elementName();
+    }
+
     List<S3Xml> getChildren(String childName) {
-        return children.stream().filter(child -> child.name.equals(childName)).toList();
+        return element.getElementsByName(childName).stream().map(S3Xml::new).toList();
     }
 
     /** Returns the text of the first child named {@code childName}, or "" if there is none. */
     String getText(String childName) {
-        for (S3Xml child : children) {
-            if (child.name.equals(childName)) {
-                return child.text;
-            }
-        }
-        return "";
-    }
-
-    private static S3Xml readElement(XMLStreamReader reader, int depth) throws XMLStreamException {
-        if (depth > MAX_DEPTH) {
-            throw new XMLStreamException("elements are nested more than " + MAX_DEPTH + " deep");
-        }
-        String name = reader.getLocalName();
-        var text = new StringBuilder();
-        List<S3Xml> children = new ArrayList<>();
-        while (reader.next() != XMLStreamConstants.END_ELEMENT) {
-            if (reader.isStartElement()) {
-                children.add(readElement(reader, depth + 1));
-            } else if (reader.isCharacters()) {
-                text.append(reader.getText());
-            }
-        }
-        return new S3Xml(name, text.toString(), children);
+        List<XmlElement> children = element.getElementsByName(childName);
+        return children.isEmpty() ? "" : children.getFirst().textContent();
     }
 }

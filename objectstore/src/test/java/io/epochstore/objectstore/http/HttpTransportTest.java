@@ -79,6 +79,8 @@ class HttpTransportTest {
         trustCertificate(startTlsServer());
         connect("https://localhost:" + server.getAddress().getPort(), LONG_TIMEOUT);
         assertEcho("/fixed", 9_000_001);
+        assertEcho("/fixed", 1);
+        assertThat(clientPorts).hasSize(1);
     }
 
     @Test

@@ -123,7 +123,13 @@ class S3ResponsesTest {
 
     @Test
     void incompleteDocumentIsNotAResult() {
+        server.setResponse(200, "");
+        assertFailure(() -> store.delete(List.of("key")), Kind.TRANSIENT, "expected DeleteResult");
+        server.setResponse(200, "<?xml version=\"1.0\"?> ");
+        assertFailure(() -> store.delete(List.of("key")), Kind.TRANSIENT, "not a valid XML document");
         server.setResponse(200, "<DeleteResult>");
+        assertFailure(() -> store.delete(List.of("key")), Kind.TRANSIENT, "not a valid XML document");
+        server.setResponse(200, "<DeleteResult><Error><Key>prod/k");
         assertFailure(() -> store.delete(List.of("key")), Kind.TRANSIENT, "not a valid XML document");
         server.setResponse(200, "<ListBucketResult>");
         assertFailure(() -> store.list("", null), Kind.TRANSIENT, "not a valid XML document");
