@@ -3,11 +3,8 @@ package io.epochstore.objectstore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
-import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a second copy of a slow request to one bucket, and returns the first definite answer. A stalled connection then
@@ -16,11 +13,10 @@ import org.jspecify.annotations.Nullable;
  * <p>As with a retry, {@link CreateResult#ALREADY_EXISTS} may refer to the caller's own object, and the slower copy of
  * a create may execute after the call has returned. That copy retains the content until it ends.
  */
-public final class HedgingObjectStore implements ObjectStore {
+public final class HedgingObjectStore extends ForwardingObjectStore {
     /** Larger blocking requests are bulk transfers, for which no acknowledgement waits. */
     private static final int MAX_HEDGED_BYTES = 2 << 20;
 
-    private final ObjectStore delegate;
     private final Scheduler scheduler;
     private final RequestHedger creates;
     private final RequestHedger reads;
@@ -31,7 +27,7 @@ public final class HedgingObjectStore implements ObjectStore {
      * @param environment its scheduler must not be cancellable, since a cancelled read would leak its result
      */
     public HedgingObjectStore(ObjectStore delegate, Environment environment, HedgePolicy policy) {
-        this.delegate = delegate;
+        super(delegate);
         this.scheduler = environment.scheduler();
         this.creates = new RequestHedger(environment, policy);
         this.reads = new RequestHedger(environment, policy);
@@ -64,20 +60,5 @@ public final class HedgingObjectStore implements ObjectStore {
                 () -> delegate.readAsync(key, range, scheduler),
                 content -> content.ifPresent(ObjectContent::close),
                 () -> {}));
-    }
-
-    @Override
-    public DeleteResult delete(List<String> keys) {
-        return delegate.delete(keys);
-    }
-
-    @Override
-    public ListPage list(String prefix, @Nullable String cursor) {
-        return delegate.list(prefix, cursor);
-    }
-
-    @Override
-    public OptionalLong estimateTimeMillis() {
-        return delegate.estimateTimeMillis();
     }
 }

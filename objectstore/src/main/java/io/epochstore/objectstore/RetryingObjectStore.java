@@ -4,9 +4,7 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
-import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +15,14 @@ import org.jspecify.annotations.Nullable;
  * caller's own object. A delete is attempted once: the collector paces itself by the failures. Cancelling the
  * environment's task scope ends the retries.
  */
-public final class RetryingObjectStore implements ObjectStore {
+public final class RetryingObjectStore extends ForwardingObjectStore {
     private static final int ATTEMPTS_BEFORE_PROBING = 2;
 
-    private final ObjectStore delegate;
     private final Environment environment;
     private final RetryPolicy policy;
 
     public RetryingObjectStore(ObjectStore delegate, Environment environment, RetryPolicy policy) {
-        this.delegate = delegate;
+        super(delegate);
         this.environment = environment;
         this.policy = policy;
     }
@@ -53,18 +50,8 @@ public final class RetryingObjectStore implements ObjectStore {
     }
 
     @Override
-    public DeleteResult delete(List<String> keys) {
-        return delegate.delete(keys);
-    }
-
-    @Override
     public ListPage list(String prefix, @Nullable String cursor) {
         return policy.callWithRetries(environment, _ -> delegate.list(prefix, cursor));
-    }
-
-    @Override
-    public OptionalLong estimateTimeMillis() {
-        return delegate.estimateTimeMillis();
     }
 
     private CreateResult attemptCreate(String key, ByteBuf content, long attempt) {

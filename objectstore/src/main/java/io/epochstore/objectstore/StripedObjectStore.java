@@ -5,10 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
+import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -21,10 +22,15 @@ public final class StripedObjectStore implements ObjectStore {
     private final List<ObjectStore> buckets;
     private final Scheduler scheduler;
 
-    public StripedObjectStore(List<? extends ObjectStore> buckets, Scheduler scheduler) {
-        checkArgument(!buckets.isEmpty(), "buckets is empty");
+    private StripedObjectStore(List<? extends ObjectStore> buckets, Scheduler scheduler) {
         this.buckets = List.copyOf(buckets);
         this.scheduler = scheduler;
+    }
+
+    /** Returns the store that consists of {@code buckets}. A single bucket is returned as it is. */
+    public static ObjectStore of(List<? extends ObjectStore> buckets, Scheduler scheduler) {
+        checkArgument(!buckets.isEmpty(), "buckets is empty");
+        return buckets.size() == 1 ? buckets.getFirst() : new StripedObjectStore(buckets, scheduler);
     }
 
     /** Returns the index of the bucket that holds {@code key}: unsigned 32-bit MurmurHash3 modulo the count. */
@@ -56,20 +62,20 @@ public final class StripedObjectStore implements ObjectStore {
     /** Deletes from all buckets in parallel. A bucket that fails does so for its own keys only. */
     @Override
     public DeleteResult delete(List<String> keys) {
-        List<CompletableFuture<DeleteResult>> requests = new ArrayList<>();
-        keys.stream()
+        Map<Integer, List<String>> keysByBucket = keys.stream()
                 .collect(Collectors.groupingBy(
-                        key -> getBucketIndex(key, buckets.size()), TreeMap::new, Collectors.toList()))
-                .forEach((index, bucketKeys) ->
-                        requests.add(scheduler.fork("delete", () -> deleteFromBucket(buckets.get(index), bucketKeys))));
-        List<String> deletedKeys = new ArrayList<>();
-        List<DeleteResult.Failure> failures = new ArrayList<>();
-        for (CompletableFuture<DeleteResult> request : requests) {
-            DeleteResult result = scheduler.await(request);
-            deletedKeys.addAll(result.deletedKeys());
-            failures.addAll(result.failures());
-        }
-        return new DeleteResult(deletedKeys, failures);
+                        key -> getBucketIndex(key, buckets.size()), TreeMap::new, Collectors.toList()));
+        List<DeleteResult> results = Parallel.map(
+                scheduler,
+                "delete",
+                buckets.size(),
+                List.copyOf(keysByBucket.entrySet()),
+                batch -> deleteFromBucket(buckets.get(batch.getKey()), batch.getValue()));
+        return new DeleteResult(
+                results.stream()
+                        .flatMap(result -> result.deletedKeys().stream())
+                        .toList(),
+                results.stream().flatMap(result -> result.failures().stream()).toList());
     }
 
     /** Lists the buckets one after another. */

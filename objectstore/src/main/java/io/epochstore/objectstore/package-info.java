@@ -1,4 +1,7 @@
-/** The create-once object store that holds all durable state, and decorators that add retries and striping. */
+/**
+ * The create-once object store that holds all durable state, and its decorators. A container's request passes through
+ * retries, striping and hedging, in that order, and then reaches one bucket of package {@code s3}.
+ */
 @NullMarked
 package io.epochstore.objectstore;
 

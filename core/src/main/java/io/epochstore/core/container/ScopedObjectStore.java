@@ -4,6 +4,7 @@ import io.epochstore.core.gc.DeletionPacer;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
@@ -14,7 +15,6 @@ import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,15 +22,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the requests of one epoch, reports throttling to the pacer, and refuses new requests once the epoch has stopped. */
-final class ScopedObjectStore implements ObjectStore {
-    private final ObjectStore delegate;
+final class ScopedObjectStore extends ForwardingObjectStore {
     private final TaskScope scope;
     private final DeletionPacer pacer;
     private final AtomicLong requestCount = new AtomicLong();
     private final AtomicLong listRequestCount = new AtomicLong();
 
     ScopedObjectStore(ObjectStore delegate, TaskScope scope, DeletionPacer pacer) {
-        this.delegate = delegate;
+        super(delegate);
         this.scope = scope;
         this.pacer = pacer;
     }
@@ -78,11 +77,6 @@ final class ScopedObjectStore implements ObjectStore {
     public ListPage list(String prefix, @Nullable String cursor) {
         listRequestCount.incrementAndGet();
         return sendRequest(() -> delegate.list(prefix, cursor));
-    }
-
-    @Override
-    public OptionalLong estimateTimeMillis() {
-        return delegate.estimateTimeMillis();
     }
 
     private <T> T sendRequest(Supplier<T> request) {

@@ -4,18 +4,16 @@ import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
-import io.epochstore.objectstore.ListPage;
+import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A store client that breaks one part of the {@link ObjectStore} contract, to show that the invariants notice. */
-record DefectiveStore(ObjectStore delegate, Defect defect) implements ObjectStore {
+final class DefectiveStore extends ForwardingObjectStore {
     enum Defect {
         /** Reports a log chunk as created, but stores nothing. */
         LOSES_LOG_CHUNKS,
@@ -34,6 +32,13 @@ record DefectiveStore(ObjectStore delegate, Defect defect) implements ObjectStor
     }
 
     private static final int MAX_SEAL_BYTES = 64;
+
+    private final Defect defect;
+
+    DefectiveStore(ObjectStore delegate, Defect defect) {
+        super(delegate);
+        this.defect = defect;
+    }
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
@@ -64,15 +69,5 @@ record DefectiveStore(ObjectStore delegate, Defect defect) implements ObjectStor
     @Override
     public DeleteResult delete(List<String> keys) {
         return defect == Defect.IGNORES_DELETES ? new DeleteResult(keys, List.of()) : delegate.delete(keys);
-    }
-
-    @Override
-    public ListPage list(String prefix, @Nullable String cursor) {
-        return delegate.list(prefix, cursor);
-    }
-
-    @Override
-    public OptionalLong estimateTimeMillis() {
-        return delegate.estimateTimeMillis();
     }
 }

@@ -54,7 +54,7 @@ public final class S3Stores implements AutoCloseable {
                 })
                 .toList();
         buckets = clients.stream().<ObjectStore>map(S3ObjectStore::new).toList();
-        store = buckets.size() == 1 ? buckets.getFirst() : new StripedObjectStore(buckets, environment.scheduler());
+        store = StripedObjectStore.of(buckets, environment.scheduler());
     }
 
     /**

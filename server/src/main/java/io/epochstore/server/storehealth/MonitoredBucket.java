@@ -4,6 +4,7 @@ import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
@@ -16,7 +17,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,10 +25,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One bucket, with separate records of whether it answers reads and creates. Thread-safe. */
-final class MonitoredBucket implements ObjectStore {
+final class MonitoredBucket extends ForwardingObjectStore {
     private static final int MAX_CONCURRENT_PROBES = 32;
 
-    private final ObjectStore delegate;
     private final Scheduler scheduler;
     private final Semaphore probePermits = new Semaphore(MAX_CONCURRENT_PROBES);
     private final RequestTracker reads = new RequestTracker();
@@ -39,7 +38,7 @@ final class MonitoredBucket implements ObjectStore {
     private final StoreRequestMetrics listMetrics;
 
     MonitoredBucket(ObjectStore delegate, Scheduler scheduler, MeterRegistry registry) {
-        this.delegate = delegate;
+        super(delegate);
         this.scheduler = scheduler;
         this.createMetrics = new StoreRequestMetrics(registry, "create");
         this.readMetrics = new StoreRequestMetrics(registry, "read");
@@ -111,11 +110,6 @@ final class MonitoredBucket implements ObjectStore {
     @Override
     public ListPage list(String prefix, @Nullable String cursor) {
         return listMetrics.measureRequest(() -> delegate.list(prefix, cursor));
-    }
-
-    @Override
-    public OptionalLong estimateTimeMillis() {
-        return delegate.estimateTimeMillis();
     }
 
     private void startProbe(Supplier<?> probe) {

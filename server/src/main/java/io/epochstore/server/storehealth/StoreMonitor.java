@@ -39,7 +39,7 @@ public final class StoreMonitor {
         this.buckets = buckets.stream()
                 .map(bucket -> new MonitoredBucket(bucket, scheduler, registry))
                 .toList();
-        this.store = buckets.size() == 1 ? this.buckets.getFirst() : new StripedObjectStore(this.buckets, scheduler);
+        this.store = StripedObjectStore.of(this.buckets, scheduler);
     }
 
     /** Returns the store that spreads keys over the monitored buckets. */
