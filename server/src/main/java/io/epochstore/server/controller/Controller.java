@@ -37,15 +37,7 @@ final class Controller {
     private final MembershipPolicy membership;
     private final RestartHistory restarts = new RestartHistory();
     private final LoadPenalties penalties = new LoadPenalties();
-    private final ContainerLoads loads = new ContainerLoads();
-    private final ContainerTimers slowHandoffThresholds = new ContainerTimers(Duration.ofSeconds(3));
-    private final ContainerTimers handoffTimeouts = new ContainerTimers(Duration.ofSeconds(20));
-    private final ContainerTimers moveCooldowns = new ContainerTimers(Duration.ofSeconds(20));
-    private final ContainerTimers pinTimeouts = new ContainerTimers(Duration.ofMinutes(10));
-
-    /** The last report of each container's latest owner. It outlives that owner, as the hint for its successor. */
-    private final Map<Integer, HostedContainer> latestReports = new HashMap<>();
-
+    private final Map<Integer, ContainerHistory> containers = new HashMap<>();
     private final Timer joinQuietPeriod = new Timer(Duration.ofSeconds(2));
     private final Timer coldStartTimeout = new Timer(Duration.ofSeconds(15));
 
@@ -96,7 +88,7 @@ final class Controller {
         restarts.observeMembers(view.assignment().getMembersList(), nowNanos);
         for (MemberEntry entry : view.getLiveMembers()) {
             if (peers.apply(entry.getMember().getIncarnation()) instanceof PeerHealth.Alive(Heartbeat heartbeat)) {
-                recordCounters(heartbeat);
+                recordReports(heartbeat);
             }
         }
     }
@@ -110,11 +102,9 @@ final class Controller {
                 membership.isControllerSilenceConfirmed(view.assignment(), peers, nowNanos));
     }
 
-    private void recordCounters(Heartbeat heartbeat) {
+    private void recordReports(Heartbeat heartbeat) {
         for (HostedContainer report : heartbeat.getContainersList()) {
-            if (report.getState() == HostedContainer.State.SERVING) {
-                latestReports.merge(report.getContainerId(), report, Controller::selectLaterReport);
-            }
+            getHistory(report.getContainerId()).recordReport(report);
         }
     }
 
@@ -122,17 +112,13 @@ final class Controller {
         Map<ReportKey, HostedContainer> reports = new HashMap<>();
         for (long member : liveMembers) {
             if (peers.apply(member) instanceof PeerHealth.Alive(Heartbeat heartbeat)) {
-                recordCounters(heartbeat);
+                recordReports(heartbeat);
                 heartbeat
                         .getContainersList()
                         .forEach(report -> reports.put(new ReportKey(member, report.getContainerId()), report));
             }
         }
         return reports;
-    }
-
-    private static HostedContainer selectLaterReport(HostedContainer previous, HostedContainer received) {
-        return received.getPosition().getEpoch() >= previous.getPosition().getEpoch() ? received : previous;
     }
 
     /** Records a completed takeover, cancels a failed handoff, and adopts an owner that the assignment has lost. */
@@ -165,25 +151,16 @@ final class Controller {
     }
 
     private void updateTimers(int containerId, ContainerEntry.Builder entry, long nowNanos) {
-        if (entry.getTarget() == NO_MEMBER) {
-            handoffTimeouts.clear(containerId);
-            slowHandoffThresholds.clear(containerId);
-            if (entry.getPinned() && pinTimeouts.pollExpired(containerId, nowNanos)) {
-                entry.setPinned(false);
-            }
-        } else {
+        ContainerHistory history = getHistory(containerId);
+        if (entry.getTarget() != NO_MEMBER) {
             if (entry.getPinned()) {
                 balancingDelay.restart(nowNanos);
             }
-            pinTimeouts.clear(containerId);
-            moveCooldowns.restart(containerId, nowNanos);
-            if (slowHandoffThresholds.pollExpired(containerId, nowNanos)) {
+            if (history.pollHandoffSlow(nowNanos)) {
                 slowHandoffBackoff.restart(nowNanos);
             }
-            if (handoffTimeouts.pollExpired(containerId, nowNanos)) {
-                entry.clearTarget();
-            }
         }
+        history.applyTimeouts(entry, nowNanos);
     }
 
     /**
@@ -238,17 +215,11 @@ final class Controller {
         List<ContainerPlacement> placements = new ArrayList<>();
         for (ContainerEntry.Builder entry : next.getContainersBuilderList()) {
             int containerId = placements.size();
-            HostedContainer report = latestReports.get(containerId);
-            var measured = new ContainerLoads.Sample(
-                    entry.getOwner(),
-                    peers.apply(entry.getOwner()).isCongested(),
-                    report == null ? entry.getLoadBytesPerSecond() : report.getLoadBytesPerSecond());
-            long load = BASE_LOAD_BYTES_PER_SECOND + loads.estimateLoad(containerId, measured, nowNanos);
-            boolean movable = balancing
-                    && entry.getServing()
-                    && !entry.getPinned()
-                    && !moveCooldowns.isRunning(containerId, nowNanos)
-                    && !loads.isCatchingUp(containerId, nowNanos);
+            ContainerHistory history = getHistory(containerId);
+            long load = BASE_LOAD_BYTES_PER_SECOND
+                    + history.estimateLoad(entry, peers.apply(entry.getOwner()).isCongested(), nowNanos);
+            boolean movable =
+                    balancing && entry.getServing() && !entry.getPinned() && !history.hasMovedRecently(nowNanos);
             placements.add(
                     new ContainerPlacement(containerId, entry.getOwner(), entry.getTarget(), (double) load, movable));
         }
@@ -265,14 +236,14 @@ final class Controller {
 
     /** Only a new owner or target needs the hint and load. Refreshing every entry would make each delta complete. */
     private void refreshChangedEntries(ClusterView view, Assignment.Builder next) {
-        latestReports.forEach((containerId, report) -> {
-            ContainerEntry entry = next.getContainers(containerId);
-            if (!entry.equals(view.getContainer(containerId))
-                    && report.getPosition().getEpoch() >= entry.getHint().getEpoch()) {
-                next.getContainersBuilder(containerId)
-                        .setHint(report.getPosition())
-                        .setLoadBytesPerSecond(report.getLoadBytesPerSecond());
+        containers.forEach((containerId, history) -> {
+            if (!next.getContainers(containerId).equals(view.getContainer(containerId))) {
+                history.refreshEntry(next.getContainersBuilder(containerId));
             }
         });
+    }
+
+    private ContainerHistory getHistory(int containerId) {
+        return containers.computeIfAbsent(containerId, _ -> new ContainerHistory());
     }
 }

@@ -1,6 +1,5 @@
 package io.epochstore.server.controller;
 
-import com.google.common.collect.Maps;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
@@ -23,12 +22,8 @@ import org.slf4j.LoggerFactory;
 /** The controller's rules for admitting, failing and removing members. Not thread-safe. */
 final class MembershipPolicy {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipPolicy.class);
-    private static final Duration INITIAL_PROBATION = Duration.ofSeconds(5);
-    private static final int MAX_PROBATION_DOUBLINGS = 6;
-    private static final Duration FAILURE_HISTORY_RETENTION = Duration.ofMinutes(10);
 
-    /** Keyed by node id, so that a crash loop counts although each process has a new incarnation. */
-    private final Map<String, FailureHistory> failures = new HashMap<>();
+    private final ProbationPolicy probation = new ProbationPolicy();
 
     /** Runs from the end of a minority: peers reconnect one by one over the detector's 2 s retry interval. */
     private final Timer reconnectionPeriod = new Timer(Duration.ofSeconds(3));
@@ -42,25 +37,7 @@ final class MembershipPolicy {
     private final SuspicionHistory storeFailures = new SuspicionHistory();
 
     private final long selfIncarnation;
-    private Map<Long, MemberEntry> previouslyLive = Map.of();
     private long observedController;
-
-    /**
-     * The recent failures of one node.
-     *
-     * @param incarnation the process that failed last
-     * @param lastEventNanos when that process failed or, if it became live again, when it did so
-     */
-    private record FailureHistory(int failureCount, long incarnation, long lastEventNanos) {
-        /** A new process takes load at once after a first failure. A process that resumes may still be overloaded. */
-        boolean isOnProbation(MemberEntry entry, long nowNanos) {
-            long probationNanos = INITIAL_PROBATION.toNanos() << Math.min(failureCount - 1, MAX_PROBATION_DOUBLINGS);
-            boolean recent = nowNanos - lastEventNanos < probationNanos;
-            return entry.getMember().getIncarnation() == incarnation
-                    ? recent || !entry.getLive()
-                    : recent && failureCount >= 2;
-        }
-    }
 
     MembershipPolicy(long selfIncarnation) {
         this.selfIncarnation = selfIncarnation;
@@ -68,7 +45,7 @@ final class MembershipPolicy {
 
     /** Records failures, suspicions and recoveries. Every member calls this, so an election keeps them. */
     void observeMembers(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
-        recordFailures(view, nowNanos);
+        probation.observeMembers(view, nowNanos);
         recordSuspicions(view.assignment(), peers, nowNanos);
         if (view.assignment().getController() != observedController) {
             observedController = view.assignment().getController();
@@ -110,29 +87,6 @@ final class MembershipPolicy {
         }
         silences.retainMembers(member -> peers.apply(member).equals(PeerHealth.Missing.SILENT));
         storeFailures.retainMembers(member -> peers.apply(member) instanceof PeerHealth.Alive);
-    }
-
-    private void recordFailures(ClusterView view, long nowNanos) {
-        failures.values()
-                .removeIf(history -> nowNanos - history.lastEventNanos() > FAILURE_HISTORY_RETENTION.toNanos());
-        Map<Long, MemberEntry> live = Maps.uniqueIndex(
-                view.getLiveMembers(), entry -> entry.getMember().getIncarnation());
-        previouslyLive.forEach((incarnation, entry) -> {
-            if (!live.containsKey(incarnation) && !entry.getDraining()) {
-                failures.merge(
-                        entry.getMember().getNodeId(),
-                        new FailureHistory(1, incarnation, nowNanos),
-                        (history, _) -> new FailureHistory(history.failureCount() + 1, incarnation, nowNanos));
-            }
-        });
-        live.forEach((incarnation, entry) -> {
-            String nodeId = entry.getMember().getNodeId();
-            FailureHistory history = failures.get(nodeId);
-            if (history != null && history.incarnation() == incarnation && !previouslyLive.containsKey(incarnation)) {
-                failures.put(nodeId, new FailureHistory(history.failureCount(), incarnation, nowNanos));
-            }
-        });
-        previouslyLive = live;
     }
 
     /** Rewrites the members of {@code next}, and returns the availability of the live ones. */
@@ -202,9 +156,8 @@ final class MembershipPolicy {
         if (entry.getDraining()) {
             return Availability.DRAINING;
         }
-        FailureHistory history = failures.get(entry.getMember().getNodeId());
         if (!registered
-                || (history != null && history.isOnProbation(entry, nowNanos))
+                || probation.isOnProbation(entry, nowNanos)
                 || health.isFailed()
                 || health.hasStoreHealth(StoreHealth.UNREACHABLE)) {
             return Availability.DEGRADED;

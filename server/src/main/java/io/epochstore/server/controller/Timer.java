@@ -21,6 +21,14 @@ final class Timer {
         return startNanos.isPresent() && nowNanos - startNanos.getAsLong() < duration.toNanos();
     }
 
+    /** Starts the timer if it is not started, and returns whether it has expired. */
+    boolean pollExpired(long nowNanos) {
+        if (!isStarted()) {
+            restart(nowNanos);
+        }
+        return !isRunning(nowNanos);
+    }
+
     void restart(long nowNanos) {
         startNanos = OptionalLong.of(nowNanos);
     }

@@ -1,0 +1,130 @@
+package io.epochstore.server.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.HostedContainer;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.heartbeat.PeerHealth;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+
+/** A controller, member 1, with two further members on simulated time. Tests change the fields to inject faults. */
+abstract class ControllerFixture {
+    static final int CONTAINER_COUNT = 12;
+
+    Controller controller = new Controller(1);
+    final Map<Long, Member> registrations = new HashMap<>();
+    final Map<Long, StoreHealth> storeHealths = new HashMap<>();
+    final Map<Long, PeerHealth.Missing> failures = new HashMap<>();
+    final Map<Integer, Long> loadsByContainer = new HashMap<>();
+    Assignment assignment = ClusterView.createEmpty(CONTAINER_COUNT).assignment();
+    HostedContainer.State targetState = HostedContainer.State.SERVING;
+    long slowMember;
+    long nowNanos;
+
+    enum Stall {
+        SILENCE,
+        STORE
+    }
+
+    @BeforeEach
+    void startMembersOneSecondApart() {
+        for (long member = 1; member <= 3; member++) {
+            registerMember(member, "node-" + member);
+            runForSeconds(1);
+        }
+        runForSeconds(3);
+    }
+
+    void startDamping(Stall stall) {
+        assertThat(causesFailover(stall, 2, 1)).isTrue();
+        assertThat(causesFailover(stall, 2, 1)).isTrue();
+    }
+
+    /** Suspects {@code member} for {@code seconds}, and then lets every member recover. */
+    boolean causesFailover(Stall stall, long member, int seconds) {
+        int liveCount = createView().getLiveMembers().size();
+        switch (stall) {
+            case SILENCE -> failures.put(member, PeerHealth.Missing.SILENT);
+            case STORE -> storeHealths.putAll(Map.of(1L, StoreHealth.VERIFIED, member, StoreHealth.UNREACHABLE));
+        }
+        runForSeconds(seconds);
+        boolean failedOver = createView().getLiveMembers().size() < liveCount;
+        failures.clear();
+        storeHealths.clear();
+        runForSeconds(1);
+        return failedOver;
+    }
+
+    void assertNothingMoves() {
+        List<ContainerEntry> before = assignment.getContainersList();
+        runForSeconds(30);
+        assertThat(assignment.getContainersList()).isEqualTo(before);
+    }
+
+    void registerMember(long incarnation, String nodeId) {
+        registrations.put(
+                incarnation,
+                Member.newBuilder()
+                        .setIncarnation(incarnation)
+                        .setNodeId(nodeId)
+                        .build());
+    }
+
+    long countContainers(long member) {
+        return assignment.getContainersList().stream()
+                .filter(entry -> entry.getOwner() == member)
+                .count();
+    }
+
+    void runForSeconds(int seconds) {
+        for (long step = Duration.ofSeconds(seconds).dividedBy(ClusterAgent.TICK_INTERVAL); step > 0; step--) {
+            runStep();
+        }
+    }
+
+    void runStep() {
+        nowNanos += ClusterAgent.TICK_INTERVAL.toNanos();
+        assignment = controller
+                .planAssignment(createView(), this::getHealth, nowNanos)
+                .orElse(assignment);
+    }
+
+    ClusterView createView() {
+        return new ClusterView(assignment, 0, registrations);
+    }
+
+    /** Models members that complete every takeover before the next step. */
+    PeerHealth getHealth(long member) {
+        if (member == 0 || failures.containsKey(member)) {
+            return failures.getOrDefault(member, PeerHealth.Missing.UNKNOWN);
+        }
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                .setStoreHealth(storeHealths.getOrDefault(member, StoreHealth.REACHABLE))
+                .setMaxAppendLatencyMillis(member == slowMember ? 5_000 : 200);
+        for (int containerId = 0; containerId < CONTAINER_COUNT; containerId++) {
+            ContainerEntry entry = assignment.getContainers(containerId);
+            boolean isTarget = entry.getTarget() == member;
+            if (isTarget || entry.getOwner() == member) {
+                heartbeat
+                        .addContainersBuilder()
+                        .setContainerId(containerId)
+                        .setState(isTarget ? targetState : HostedContainer.State.SERVING)
+                        .setLoadBytesPerSecond(
+                                loadsByContainer.getOrDefault(containerId, member == slowMember ? 1_000L : 2_000L))
+                        .getPositionBuilder()
+                        .setEpoch(isTarget ? entry.getEpoch() + 1 : Math.max(1, entry.getEpoch()))
+                        .setLogOffset(nowNanos);
+            }
+        }
+        return new PeerHealth.Alive(heartbeat.build());
+    }
+}

@@ -1,0 +1,125 @@
+package io.epochstore.server.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.server.heartbeat.PeerHealth;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MembershipPolicyTest extends ControllerFixture {
+    @Test
+    void controllerInMinorityWaitsForSessionsToExpire() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        failures.put(3L, PeerHealth.Missing.SILENT);
+        assertNothingMoves();
+
+        registrations.keySet().retainAll(Set.of(1L));
+        runStep();
+        assertThat(countContainers(1)).isEqualTo(CONTAINER_COUNT);
+    }
+
+    @Test
+    void controllerThatLeavesMinorityWaitsForRemainingMembersToReconnect() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        failures.put(3L, PeerHealth.Missing.SILENT);
+        runStep();
+        failures.remove(2L);
+
+        runForSeconds(2);
+        assertThat(countContainers(3)).isEqualTo(4);
+        runForSeconds(2);
+        assertThat(countContainers(3)).isZero();
+    }
+
+    @Test
+    void lostSessionsAloneMoveNothing() {
+        registrations.keySet().retainAll(Set.of(1L));
+        assertNothingMoves();
+    }
+
+    @Test
+    void memberWithoutStoreLosesContainersOnlyIfAnotherHasVerifiedStore() {
+        storeHealths.putAll(Map.of(1L, StoreHealth.SUSPECT, 2L, StoreHealth.UNREACHABLE, 3L, StoreHealth.REACHABLE));
+        assertNothingMoves();
+
+        storeHealths.put(3L, StoreHealth.VERIFIED);
+        runStep();
+        assertThat(countContainers(2)).isZero();
+    }
+
+    @Test
+    void resumedMemberReceivesNoContainerUntilProbationEnds() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        runForSeconds(30);
+        failures.remove(2L);
+
+        runForSeconds(4);
+        assertThat(countContainers(2)).isZero();
+        runForSeconds(2);
+        assertThat(countContainers(2)).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SILENCE, 1, 2", "SILENCE, 5, 6", "STORE, 1, 2", "STORE, 5, 6"})
+    void recurringStallsCauseBoundedFailoversUntilTheyCease(Stall stall, int seconds, int expectedFailoverCount) {
+        assertThat(IntStream.range(0, 100).filter(index -> causesFailover(stall, 2 + index % 2, seconds)))
+                .hasSize(expectedFailoverCount);
+
+        runForSeconds(60);
+        assertThat(causesFailover(stall, 2, 1)).isTrue();
+    }
+
+    @Test
+    void longOrSimultaneousPausesDoNotDampFailover() {
+        assertThat(IntStream.range(0, 10).filter(_ -> causesFailover(Stall.SILENCE, 2, 15)))
+                .hasSize(10);
+        failures.put(3L, PeerHealth.Missing.SILENT);
+        causesFailover(Stall.SILENCE, 2, 1);
+
+        assertThat(assignment.getSilenceFailoverDamped()).isFalse();
+    }
+
+    @Test
+    void dampedFailoverStillFollowsRefusalExpiredSessionAndLongSilence() {
+        startDamping(Stall.SILENCE);
+        assertThat(causesFailover(Stall.SILENCE, 3, 14)).isFalse();
+        assertThat(causesFailover(Stall.SILENCE, 3, 16)).isTrue();
+
+        failures.putAll(Map.of(2L, PeerHealth.Missing.SILENT, 3L, PeerHealth.Missing.REFUSED));
+        registrations.remove(2L);
+        runStep();
+        assertThat(createView().getLiveMembers()).hasSize(1);
+    }
+
+    @Test
+    void storeCongestionDelaysOnlyStoreFailover() {
+        startDamping(Stall.STORE);
+
+        assertThat(causesFailover(Stall.SILENCE, 3, 1)).isTrue();
+        assertThat(causesFailover(Stall.STORE, 3, 14)).isFalse();
+        assertThat(causesFailover(Stall.STORE, 3, 16)).isTrue();
+    }
+
+    @Test
+    void secondCrashPutsNodeOnProbation() {
+        crashAndRestart(2, 4, "node-2");
+        assertThat(countContainers(4)).isPositive();
+
+        crashAndRestart(4, 5, "node-2");
+        assertThat(countContainers(5)).isZero();
+        runForSeconds(10);
+        assertThat(countContainers(5)).isPositive();
+    }
+
+    private void crashAndRestart(long oldIncarnation, long newIncarnation, String nodeId) {
+        failures.put(oldIncarnation, PeerHealth.Missing.REFUSED);
+        runForSeconds(1);
+        registerMember(newIncarnation, nodeId);
+        runForSeconds(1);
+    }
+}
