@@ -1,5 +1,6 @@
 package io.epochstore.core.gc;
 
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.metadata.ChunkReferences;
 import io.epochstore.core.metadata.ExtentRow;
 import io.epochstore.core.metadata.MetadataBatch;
@@ -41,9 +42,11 @@ final class MarkingBatch {
                         () -> new IllegalStateException("segment " + segmentId + " awaits marking but has no row"));
         removeExtents(segmentId, segment.isDeleted() ? Long.MAX_VALUE : segment.startOffset());
         if (segment.isDeleted()) {
-            List<WriterRow> writers =
-                    rows.scanWriters(segmentId).limit(remainingRows).toList();
-            writers.forEach(writer -> rows.deleteWriter(writer.getKey()));
+            List<WriterKey> writers = rows.scanWriters(segmentId)
+                    .limit(remainingRows)
+                    .map(WriterRow::getKey)
+                    .toList();
+            writers.forEach(rows::deleteWriter);
             remainingRows -= writers.size();
         }
         if (remainingRows == 0) {

@@ -145,14 +145,6 @@ public sealed class MetadataView permits MetadataBatch {
         return scanTable(Table.PENDING_MARKS, firstSegmentId).map(row -> codec.decodeKeyField(row.getKey(), 0));
     }
 
-    public Optional<WriterRow> getWriter(WriterKey key) {
-        return rows.get(RowCodec.encodeWriterKey(key)).map(codec::decodeWriter);
-    }
-
-    public List<Optional<WriterRow>> getWriters(List<WriterKey> keys) {
-        return getAll(keys, RowCodec::encodeWriterKey, codec::decodeWriter);
-    }
-
     /** Passes the row of each of {@code keys} to {@code action}, in key order. Together, they may not fit in memory. */
     public void forEachWriter(Collection<WriterKey> keys, BiConsumer<WriterKey, Optional<WriterRow>> action) {
         List<WriterKey> sortedKeys = keys.stream().sorted().toList();

@@ -10,8 +10,8 @@ import io.epochstore.core.metadata.MetadataBatch;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.metadata.WriterRow;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +31,16 @@ public final class WriterExpirer {
     private final ExpiryClock clock;
     private final MaintenanceLoop loop;
 
-    /** Confined to the loop; null before the first pass. */
+    // Confined to the loop.
     private @Nullable WriterKey nextKey;
+    private boolean sweepsFromLowestKey;
+
+    /** What expiry needs of a row, whose offsets can take 32 KB. */
+    private record Activity(WriterKey key, long lastActiveTimeMillis, long lastAppendEndOffset) {
+        static Activity of(WriterRow row) {
+            return new Activity(row.getKey(), row.lastActiveTimeMillis(), row.lastAppendEndOffset());
+        }
+    }
 
     public WriterExpirer(MaintenanceContext context, GcSettings settings, ExpiryClock clock) {
         this.context = context;
@@ -55,40 +63,48 @@ public final class WriterExpirer {
         WriterKey firstKey =
                 nextKey != null ? nextKey : new WriterKey(Sweeps.chooseFirstSegmentId(context), LOWEST_WRITER_ID);
         // The additional row is the first of the next page.
-        List<WriterRow> page = context.host()
+        List<Activity> page = context.host()
                 .readDurable(version -> version.metadata()
                         .scanAllWriters(firstKey)
                         .limit(settings.batchSize() + 1L)
+                        .map(Activity::of)
                         .toList());
         boolean lastPage = page.size() <= settings.batchSize();
-        nextKey = lastPage ? new WriterKey(0, LOWEST_WRITER_ID) : page.getLast().getKey();
-
+        nextKey = lastPage ? new WriterKey(0, LOWEST_WRITER_ID) : page.getLast().key();
         List<WriterKey> expiredKeys =
                 context.host().readDurable(version -> findExpiredKeys(version.metadata(), page, cutoffMillis));
         if (!expiredKeys.isEmpty()) {
-            loop.commitTransaction(Urgency.NEXT_CHECKPOINT, transaction -> {
-                // A checkpoint may have updated a row since the scan.
-                MetadataBatch rows = transaction.rows();
-                List<WriterRow> writers = rows.getWriters(expiredKeys).stream()
-                        .flatMap(Optional::stream)
-                        .toList();
-                findExpiredKeys(rows, writers, cutoffMillis).forEach(rows::deleteWriter);
-            });
+            loop.commitTransaction(
+                    Urgency.NEXT_CHECKPOINT,
+                    transaction -> deleteIfStillExpired(transaction.rows(), expiredKeys, cutoffMillis));
         }
-        return lastPage
+        if (!lastPage) {
+            return settings.interval();
+        }
+        // The first sweep began at a random key, so the rows below that key are still due.
+        boolean coveredAllRows = sweepsFromLowestKey;
+        sweepsFromLowestKey = true;
+        return coveredAllRows
                 ? Comparators.max(
                         settings.interval(), settings.writerIdleTimeout().dividedBy(SWEEPS_PER_TIMEOUT))
                 : settings.interval();
     }
 
-    private static List<WriterKey> findExpiredKeys(MetadataView rows, List<WriterRow> writers, long cutoffMillis) {
+    /** A checkpoint may have updated a row since the scan. */
+    private static void deleteIfStillExpired(MetadataBatch rows, List<WriterKey> keys, long cutoffMillis) {
+        List<Activity> writers = new ArrayList<>();
+        rows.forEachWriter(keys, (_, row) -> row.map(Activity::of).ifPresent(writers::add));
+        findExpiredKeys(rows, writers, cutoffMillis).forEach(rows::deleteWriter);
+    }
+
+    private static List<WriterKey> findExpiredKeys(MetadataView rows, List<Activity> writers, long cutoffMillis) {
         long minCommitMillis = rows.findMinCommitTimeMillis(cutoffMillis);
         return writers.stream()
                 .filter(writer -> writer.lastActiveTimeMillis() < minCommitMillis)
-                .filter(writer -> rows.getSegment(writer.segmentId())
+                .filter(writer -> rows.getSegment(writer.key().segmentId())
                         .filter(segment -> writer.lastAppendEndOffset() <= segment.startOffset())
                         .isPresent())
-                .map(WriterRow::getKey)
+                .map(Activity::key)
                 .toList();
     }
 }

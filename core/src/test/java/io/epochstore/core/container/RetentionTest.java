@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.gc.GcSettings;
 import io.epochstore.simulator.SimulatedProcess;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -280,6 +282,29 @@ class RetentionTest {
             cluster.assertFailure(
                     ErrorCode.WRITER_NOT_FOUND, cluster.startAppend(second, truncated.newAppend(1, "one")));
             assertThat(cluster.append(second, retained.newAppend(1, "two"))).isEqualTo(3);
+        });
+    }
+
+    @Test
+    void writersExpireAlthoughEveryEpochIsShorterThanTheSweepInterval() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            // Generations share the serials of segment ids, so nearly every random start of a sweep is now past the
+            // end.
+            cluster.await(container.openWriters(IntStream.range(0, 1000)
+                    .mapToObj(index -> new WriterKey(writer.segmentId(), new UUID(1, index)))
+                    .toList()));
+            cluster.await(container.checkpointNow());
+            container.close();
+            cluster.sleepMillis(
+                    GcSettings.DEFAULT.writerIdleTimeout().plusMinutes(1).toMillis());
+
+            Container successor = cluster.openContainer("b");
+            cluster.sleepMillis(60_000);
+
+            cluster.assertFailure(
+                    ErrorCode.WRITER_NOT_FOUND, cluster.startAppend(successor, writer.newAppend(1, "data")));
         });
     }
 
