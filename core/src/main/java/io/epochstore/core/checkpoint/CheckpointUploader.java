@@ -62,7 +62,8 @@ final class CheckpointUploader {
                 packs.add(new PackRow(
                         pack,
                         chunk.sizeBytes(),
-                        log.getLast().getHeader().commitTimeMillis(),
+                        // Unlike a commit time, this does not stay ahead after an error of the store's clock.
+                        context.store().getTimeMillis(context.environment().clock()),
                         chunk.extents().stream().map(PackRow.LiveExtent::of).toList()));
             }
         }

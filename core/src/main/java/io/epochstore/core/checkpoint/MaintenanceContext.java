@@ -21,9 +21,9 @@ public record MaintenanceContext(MaintenanceHost host, ContainerStore store, Env
         return environment.scheduler();
     }
 
-    /** Returns the store's time, or the node's before the first response. For scheduling and metrics, never for expiry. */
+    /** See {@link ContainerStore#getTimeMillis}. */
     public long getTimeMillis() {
-        return store.objects().estimateTimeMillis().orElseGet(environment.clock()::currentTimeMillis);
+        return store.getTimeMillis(environment.clock());
     }
 
     /** Applies the blocking {@code lookup} to a few of {@code keys} at a time, and returns the results in their order. */

@@ -63,10 +63,8 @@ final class BatchRewriter {
      * @param onCorruption told of each damaged or lost input; the jobs that do not need it continue
      */
     void rewriteBatch(List<CompactionJob> jobs, Consumer<CorruptObjectException> onCorruption) {
-        List<ExtentRow> inputs =
-                jobs.stream().flatMap(job -> job.inputs().stream()).toList();
         ReadPlan plan = ReadPlan.coalesceExtents(
-                inputs.stream().map(ExtentRow::getLocation).toList());
+                listInputs(jobs).stream().map(ExtentRow::getLocation).toList());
         List<Output> outputs;
         memoryBudget.acquireBlocking(plan.sizeBytes(), scheduler);
         try (var buffers = new InputBuffers()) {
@@ -82,10 +80,12 @@ final class BatchRewriter {
             memoryBudget.release(plan.sizeBytes());
         }
         if (!outputs.isEmpty()) {
-            // Fills the block cache, because a table read in the transaction would delay checkpoints.
-            context.host().readDurable(version -> ChunkReferences.loadPacks(version.metadata(), inputs));
             commitImmediately(transaction -> publishOutputs(transaction, outputs));
         }
+    }
+
+    private static List<ExtentRow> listInputs(List<CompactionJob> jobs) {
+        return jobs.stream().flatMap(job -> job.inputs().stream()).toList();
     }
 
     private void readInputs(
@@ -114,6 +114,7 @@ final class BatchRewriter {
                 .isPresent();
     }
 
+    /** Abandons its intents if it fails. After it has returned, nothing may fail before the caller resolves them. */
     private List<Output> uploadOutputs(List<CompactionJob> jobs, InputBuffers buffers) {
         if (jobs.isEmpty()) {
             return List.of();
@@ -132,6 +133,8 @@ final class BatchRewriter {
                     MAX_CONCURRENT_REQUESTS,
                     outputs,
                     output -> uploadOutput(output, buffers));
+            // Fills the block cache, because a table read in the publishing transaction would delay checkpoints.
+            context.host().readDurable(version -> ChunkReferences.loadPacks(version.metadata(), listInputs(jobs)));
         } catch (ObjectStoreException | CorruptObjectException failure) {
             commitImmediately(transaction -> keys.forEach(transaction::abandonIntent));
             throw failure;

@@ -22,7 +22,8 @@ record PackSummary(long packCount, long oldestCreateTimeMillis, List<PackedSegme
         for (Iterator<PackRow> iterator = packs.iterator(); iterator.hasNext(); packCount++) {
             PackRow pack = iterator.next();
             oldestCreateTimeMillis = Math.min(oldestCreateTimeMillis, pack.createTimeMillis());
-            long ageMillis = timeMillis - pack.createTimeMillis();
+            // A time in the future came from a wrong clock, and must not keep the pack until then.
+            long ageMillis = Math.abs(timeMillis - pack.createTimeMillis());
             boolean sparse = ageMillis >= settings.minSparsePackAge().toMillis()
                     && pack.getLiveBytes() < SPARSE_LIVE_FRACTION * pack.sizeBytes();
             for (PackRow.LiveExtent extent : pack.liveExtents()) {

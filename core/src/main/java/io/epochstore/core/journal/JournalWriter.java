@@ -78,7 +78,7 @@ public final class JournalWriter {
         List<JournalEdit> edits = batch.stream()
                 .flatMap(submission -> submission.edits().stream())
                 .toList();
-        long timeMillis = store.objects().estimateTimeMillis().orElseGet(environment.clock()::currentTimeMillis);
+        long timeMillis = store.getTimeMillis(environment.clock());
         JournalState newState = state.applyEdits(edits, timeMillis);
         var key = new JournalKey(newState.containerId(), newState.epoch(), newState.offset());
         byte[] content =

@@ -2,6 +2,7 @@ package io.epochstore.core.layout;
 
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Clock;
 import io.netty.buffer.Unpooled;
 import java.util.UUID;
 
@@ -14,6 +15,11 @@ public record ContainerStore(ObjectStore objects, UUID clusterId, int containerI
     /** Creates {@code key} with {@code content}, unless it exists. Blocks. */
     public CreateResult createObject(ChunkKey key, byte[] content) {
         return objects.create(key.format(), Unpooled.wrappedBuffer(content));
+    }
+
+    /** Returns the store's time, or that of {@code nodeClock} before the first response. Never a basis for expiry. */
+    public long getTimeMillis(Clock nodeClock) {
+        return objects.estimateTimeMillis().orElseGet(nodeClock::currentTimeMillis);
     }
 
     /** Returns whether the epoch after {@code epoch} has been claimed. Blocks for one GET. */

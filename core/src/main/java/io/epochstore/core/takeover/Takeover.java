@@ -193,7 +193,7 @@ public final class Takeover {
     }
 
     private RecoveredState claimNextEpoch(String ownerId, SealedEpoch previous) {
-        long timeMillis = store.objects().estimateTimeMillis().orElseGet(environment.clock()::currentTimeMillis);
+        long timeMillis = store.getTimeMillis(environment.clock());
         JournalState snapshot =
                 previous.state().journal().startNextEpoch(previous.journalSeal(), previous.logSeal(), timeMillis);
         createRecord(new EpochRecord(

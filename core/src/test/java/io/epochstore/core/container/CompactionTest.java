@@ -10,6 +10,7 @@ import io.epochstore.core.compaction.CompactionSettings;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -87,6 +88,48 @@ class CompactionTest {
             assertThat(cluster.findKeys("/pack/")).hasSize(1);
             cluster.sleepMillis(120_000);
             assertThat(cluster.findKeys("/pack/")).isEmpty();
+            assertThat(cluster.readAll(container, writer)).isEqualTo(expected);
+        });
+    }
+
+    @Test
+    void packsAreEmptiedAlthoughTheStoreClockWasOnceAhead() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            List<Writer> writers = createSegments(cluster, container, 2);
+            cluster.store.setClockSkew(Duration.ofDays(365));
+            writePacks(cluster, container, writers.subList(0, 1), 1);
+            cluster.store.setClockSkew(Duration.ZERO);
+            cluster.sleepMillis(120_000);
+            assertThat(cluster.findKeys("/pack/")).isEmpty();
+
+            writePacks(cluster, container, writers.subList(1, 2), 1);
+            cluster.sleepMillis(120_000);
+            assertThat(cluster.findKeys("/pack/")).hasSize(1);
+            cluster.sleepMillis(DEFAULT.maxPackAge().toMillis());
+            assertThat(cluster.findKeys("/pack/")).isEmpty();
+        });
+    }
+
+    @Test
+    void outputIsDeletedIfATableReadIsRefusedAfterItsUpload() {
+        runScenario(TestConfigs.WITHOUT_CACHES, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            String expected = writePacks(cluster, container, List.of(writer), 1);
+            cluster.sleepMillis(60_000);
+            cluster.injectFault(
+                    request -> request.key().contains("/table/")
+                            && !cluster.findKeys("/segment/").isEmpty(),
+                    TestCluster.REJECTION);
+            cluster.assertFailure(ErrorCode.OVERLOADED, container.compactNow());
+            cluster.clearFaults();
+            // Lets the refused reads that are in flight end.
+            cluster.sleepMillis(1000);
+
+            cluster.await(container.collectNow());
+
+            assertThat(cluster.findKeys("/segment/")).isEmpty();
             assertThat(cluster.readAll(container, writer)).isEqualTo(expected);
         });
     }

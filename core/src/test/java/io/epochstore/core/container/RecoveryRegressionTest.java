@@ -1,6 +1,7 @@
 package io.epochstore.core.container;
 
 import static io.epochstore.core.container.TestCluster.runScenario;
+import static io.epochstore.core.container.TestConfigs.WITHOUT_CACHES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
@@ -10,10 +11,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.checkpoint.CheckpointSettings;
-import io.epochstore.core.commit.CommitPolicy;
-import io.epochstore.core.commit.CommitSettings;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.core.table.TableFixture;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreRequest;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -34,11 +32,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failures that other stores had in commits and recovery. See {@code docs/regression-tests.md}. */
 class RecoveryRegressionTest {
-    private static final ContainerConfig WITHOUT_CACHES = ContainerConfig.DEFAULT
-            .withTable(TableFixture.SMALL_SETTINGS)
-            .withMemory(new MemorySettings(1 << 30, 1 << 24, 1 << 24, 1 << 24, 1 << 24, 0, 1 << 20))
-            .withCommit(new CommitSettings(
-                    CommitPolicy.ofFixedInterval(Duration.ofMillis(10)), 1 << 20, 1 << 20, 512, 1 << 24, 0));
 
     private record CrashImage(String lastRequest, Map<String, byte[]> objects, Writer writer, int acknowledgedCount) {}
 

@@ -1,0 +1,18 @@
+package io.epochstore.core.container;
+
+import io.epochstore.core.commit.CommitPolicy;
+import io.epochstore.core.commit.CommitSettings;
+import io.epochstore.core.table.TableFixture;
+import java.time.Duration;
+
+/** Configurations that several tests share. */
+final class TestConfigs {
+    /** Small tables, no block cache and no row cache, so that every lookup reads the store. */
+    static final ContainerConfig WITHOUT_CACHES = ContainerConfig.DEFAULT
+            .withTable(TableFixture.SMALL_SETTINGS)
+            .withMemory(new MemorySettings(1 << 30, 1 << 24, 1 << 24, 1 << 24, 1 << 24, 0, 1 << 20))
+            .withCommit(new CommitSettings(
+                    CommitPolicy.ofFixedInterval(Duration.ofMillis(10)), 1 << 20, 1 << 20, 512, 1 << 24, 0));
+
+    private TestConfigs() {}
+}
