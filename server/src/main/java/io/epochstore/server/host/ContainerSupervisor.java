@@ -13,18 +13,12 @@ import io.epochstore.core.layout.FencedException;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.TakeoverReport;
-import io.epochstore.protocol.v1.peer.ContainerEntry;
-import io.epochstore.protocol.v1.peer.EpochPosition;
-import io.epochstore.protocol.v1.peer.HandOffRequest;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
-import io.epochstore.server.assignment.ClusterView;
-import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +34,6 @@ final class ContainerSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ContainerSupervisor.class);
     private static final Duration MIN_BACKOFF = Duration.ofMillis(100);
     private static final Duration MAX_BACKOFF = Duration.ofSeconds(5);
-    private static final Duration FRESH_READ_TIMEOUT = Duration.ofSeconds(1);
 
     /** How long a contender that has sealed an epoch gets to claim the next one, if ZooKeeper cannot arbitrate. */
     private static final Duration CONTENDER_TIMEOUT = Duration.ofSeconds(2);
@@ -49,6 +42,7 @@ final class ContainerSupervisor {
     private final HostContext context;
     private final Scheduler scheduler;
     private final Listener listener;
+    private final RoleWatch roles;
     private volatile @Nullable Tenure tenure;
     private volatile @Nullable RequestException openFailure;
 
@@ -56,8 +50,6 @@ final class ContainerSupervisor {
     private boolean running;
     private boolean stopped;
     private boolean retentionPaused;
-    private Role appliedRole = Role.NONE;
-    private CompletableFuture<Boolean> roleChange = new CompletableFuture<>();
 
     /** Receives the supervisor's events on its task. */
     interface Listener {
@@ -71,6 +63,7 @@ final class ContainerSupervisor {
         this.context = context;
         this.scheduler = context.scheduler();
         this.listener = listener;
+        this.roles = new RoleWatch(containerId, context);
     }
 
     /** Returns the instance that serves or queues requests, or throws {@link RequestException}. */
@@ -82,7 +75,7 @@ final class ContainerSupervisor {
         }
         String subject =
                 "container " + containerId + " on node " + context.self().getNodeId();
-        if (getRole() != Role.OWNER) {
+        if (roles.getRole() != Role.OWNER) {
             throw new RequestException(ErrorReason.NOT_OWNER, "there is no " + subject);
         }
         throw failure != null
@@ -100,11 +93,7 @@ final class ContainerSupervisor {
 
     /** Applies the coordinator's current view. */
     synchronized void applyAssignment() {
-        Role role = getRole();
-        if (role != appliedRole) {
-            appliedRole = role;
-            roleChange.complete(true);
-        }
+        Role role = roles.updateRole();
         if (role.mayOpen() && !running) {
             running = true;
             scheduler.start("supervisor-" + containerId, this::superviseContainer);
@@ -142,7 +131,7 @@ final class ContainerSupervisor {
 
     private synchronized void applyAssignmentToInstance(Tenure current, Role role) {
         // After a failover that never completed, clients hold a route that only a later epoch supersedes.
-        long minimumEpoch = getEntry().getEpoch();
+        long minimumEpoch = roles.getEntry().getEpoch();
         if (role == Role.NONE
                 || current.getServingStatus()
                         .filter(status -> status.epoch() < minimumEpoch)
@@ -173,48 +162,37 @@ final class ContainerSupervisor {
                     backoff = MIN_BACKOFF;
                 }
             }
-            backoff = awaitRoleChange(backoff) ? MIN_BACKOFF : Comparators.min(backoff.multipliedBy(2), MAX_BACKOFF);
-            permitted = getRole() != Role.NONE
+            boolean roleChanged = scheduler.awaitCompletion(roles.whenChanged(), backoff);
+            roles.clearChange();
+            backoff = roleChanged ? MIN_BACKOFF : Comparators.min(backoff.multipliedBy(2), MAX_BACKOFF);
+            permitted = roles.getRole() != Role.NONE
                     && isRetryPermitted(
-                            Math.max(latestEpoch, getEntry().getHint().getEpoch()));
+                            Math.max(latestEpoch, roles.getEntry().getHint().getEpoch()));
         }
     }
 
     private synchronized boolean continueRunning() {
-        running = !stopped && getRole() != Role.NONE;
+        running = !stopped && roles.getRole() != Role.NONE;
         if (!running) {
             openFailure = null;
         }
         return running;
     }
 
-    /** Waits up to {@code timeout}, and returns whether the role has changed since the previous call. */
-    private boolean awaitRoleChange(Duration timeout) {
-        boolean changed = scheduler.awaitCompletion(getRoleChange(), timeout);
-        synchronized (this) {
-            roleChange = new CompletableFuture<>();
-        }
-        return changed;
-    }
-
-    private synchronized CompletableFuture<Boolean> getRoleChange() {
-        return roleChange;
-    }
-
     private synchronized Container createInstance() {
         var created = new Tenure(
-                context.factory().createContainer(containerId), getEntry().getLoadBytesPerSecond());
+                context.factory().createContainer(containerId), roles.getEntry().getLoadBytesPerSecond());
         tenure = created;
         retentionPaused = false;
-        roleChange = new CompletableFuture<>();
-        applyAssignmentToInstance(created, stopped ? Role.NONE : getRole());
+        roles.clearChange();
+        applyAssignmentToInstance(created, stopped ? Role.NONE : roles.getRole());
         return created.getContainer();
     }
 
     private Termination runInstance(Container container) {
         try {
             takeOver(container);
-        } catch (StatusRuntimeException | FencedException | CancellationException _) {
+        } catch (FencedException | CancellationException _) {
             // An abandoned handoff is not a failure of the container, so callers must keep retrying.
             container.close();
         } catch (RuntimeException failure) {
@@ -222,7 +200,8 @@ final class ContainerSupervisor {
             boolean prefetchFailed = container.getStatus().state() == ContainerStatus.State.NEW;
             container.close();
             Termination termination = scheduler.await(container.getTermination());
-            if (termination.reason() == Termination.Reason.FAILED || (prefetchFailed && getRole() == Role.TARGET)) {
+            if (termination.reason() == Termination.Reason.FAILED
+                    || (prefetchFailed && roles.getRole() == Role.TARGET)) {
                 recordOpenFailure(requireNonNullElse(termination.cause(), failure));
             }
         }
@@ -235,16 +214,16 @@ final class ContainerSupervisor {
 
     private void takeOver(Container container) {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        boolean planned = getRole() == Role.TARGET;
-        TakeoverHint hint = Hints.toHint(getEntry().getHint());
+        boolean planned = roles.getRole() == Role.TARGET;
+        TakeoverHint hint = Hints.toHint(roles.getEntry().getHint());
         String description = "takeover";
         if (planned) {
-            hint = prefetchState(container, hint);
-            long prefetchMillis = stopwatch.elapsed().toMillis();
-            hint = requestHandoff().orElse(hint);
-            context.metrics().recordHandoff(Duration.ofMillis(prefetchMillis), stopwatch.elapsed());
-            description = "handoff (prefetched at " + prefetchMillis + " ms, sealed at "
-                    + stopwatch.elapsed().toMillis() + " ms)";
+            IncomingHandoff.Result handoff =
+                    new IncomingHandoff(containerId, context, roles).prepareTakeover(container, hint);
+            hint = handoff.hint();
+            context.metrics().recordHandoff(handoff.prefetchEnd(), handoff.sealEnd());
+            description = "handoff (prefetched at " + handoff.prefetchEnd().toMillis() + " ms, sealed at "
+                    + handoff.sealEnd().toMillis() + " ms)";
         }
         ContainerStatus status = scheduler.await(container.open(hint));
         long durationMillis = stopwatch.elapsed().toMillis();
@@ -270,60 +249,6 @@ final class ContainerSupervisor {
         applyAssignment();
     }
 
-    /** Prefetches up to the owner's position, and returns that position, or {@code hint} if the owner does not answer. */
-    private TakeoverHint prefetchState(Container container, TakeoverHint hint) {
-        Optional<TakeoverHint> answer = requestPosition();
-        TakeoverHint first = answer.orElse(hint);
-        scheduler.await(container.prefetch(first));
-        TakeoverHint latest = answer.flatMap(_ -> requestPosition()).orElse(first);
-        if (latest.journalOffset() != first.journalOffset()) {
-            // The owner may have published a table chunk, which would otherwise load while appends wait.
-            scheduler.await(container.prefetch(latest));
-        }
-        return latest;
-    }
-
-    private Optional<TakeoverHint> requestPosition() {
-        try {
-            return callOwner(owner -> context.transport().requestPosition(owner, containerId));
-        } catch (StatusRuntimeException _) {
-            return Optional.empty();
-        }
-    }
-
-    /** Returns the position of the seals. If the owner does not answer, the takeover fences it. */
-    private Optional<TakeoverHint> requestHandoff() {
-        HandOffRequest request = HandOffRequest.newBuilder()
-                .setContainerId(containerId)
-                .setTarget(context.self().getIncarnation())
-                .build();
-        try {
-            return callOwner(owner -> context.transport().requestHandoff(owner, request));
-        } catch (StatusRuntimeException failure) {
-            LOG.warn("The owner did not hand off container {}: {}", containerId, failure.getMessage());
-            if (readFreshRole().filter(Role::mayOpen).isEmpty()) {
-                throw failure;
-            }
-            return Optional.empty();
-        }
-    }
-
-    /** Returns the owner's answer, or empty as soon as the owner has failed over to this node. */
-    private Optional<TakeoverHint> callOwner(Function<Member, CompletableFuture<EpochPosition>> call) {
-        CompletableFuture<Boolean> change = getRoleChange();
-        ClusterView view = context.coordinator().getView();
-        ContainerEntry entry = view.getContainer(containerId);
-        Optional<Member> owner = view.findMember(entry.getOwner());
-        if (Role.of(entry, context.self()) != Role.TARGET || owner.isEmpty()) {
-            return Optional.empty();
-        }
-        CompletableFuture<EpochPosition> response = call.apply(owner.get());
-        scheduler.awaitCompletion(CompletableFuture.anyOf(response, change));
-        return response.isDone() || getRole() != Role.OWNER
-                ? Optional.of(Hints.toHint(scheduler.await(response))).filter(position -> position.epoch() > 0)
-                : Optional.empty();
-    }
-
     private void recordOpenFailure(Throwable cause) {
         LOG.error("Container {} failed to open: {}", containerId, cause.toString());
         openFailure = new RequestException(
@@ -338,7 +263,7 @@ final class ContainerSupervisor {
      * owner. So a retry needs a fresh assignment or, without ZooKeeper, proof that nobody has claimed a later epoch.
      */
     private boolean isRetryPermitted(long latestEpoch) {
-        Optional<Role> role = readFreshRole();
+        Optional<Role> role = roles.readFreshRole();
         if (role.isPresent()) {
             return role.get().mayOpen();
         }
@@ -348,20 +273,5 @@ final class ContainerSupervisor {
         } catch (ObjectStoreException _) {
             return false;
         }
-    }
-
-    /** Returns empty if ZooKeeper is unreachable. */
-    private Optional<Role> readFreshRole() {
-        CompletableFuture<ClusterView> view = context.coordinator().readFreshView();
-        boolean succeeded = scheduler.awaitCompletion(view, FRESH_READ_TIMEOUT) && !view.isCompletedExceptionally();
-        return succeeded ? Optional.of(getRole()) : Optional.empty();
-    }
-
-    private ContainerEntry getEntry() {
-        return context.coordinator().getView().getContainer(containerId);
-    }
-
-    private Role getRole() {
-        return Role.of(getEntry(), context.self());
     }
 }

@@ -1,0 +1,106 @@
+package io.epochstore.server.host;
+
+import com.google.common.base.Stopwatch;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.HandOffRequest;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.assignment.ClusterView;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The target's side of a planned handoff, up to the owner's seals. Thread-safe. */
+final class IncomingHandoff {
+    private static final Logger LOG = LoggerFactory.getLogger(IncomingHandoff.class);
+
+    private final int containerId;
+    private final HostContext context;
+    private final Scheduler scheduler;
+    private final RoleWatch roles;
+
+    /** The hint with which to open the container, and the times from the start at which the two steps ended. */
+    record Result(TakeoverHint hint, Duration prefetchEnd, Duration sealEnd) {}
+
+    IncomingHandoff(int containerId, HostContext context, RoleWatch roles) {
+        this.containerId = containerId;
+        this.context = context;
+        this.scheduler = context.scheduler();
+        this.roles = roles;
+    }
+
+    /**
+     * Prefetches {@code container} while its owner serves, and then asks the owner to seal its epoch. Blocks.
+     *
+     * @throws CancellationException if the owner did not hand off, and no fresh assignment permits fencing it
+     */
+    Result prepareTakeover(Container container, TakeoverHint assignedHint) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        TakeoverHint prefetched = prefetchState(container, assignedHint);
+        Duration prefetchEnd = stopwatch.elapsed();
+        TakeoverHint sealed = requestHandoff().orElse(prefetched);
+        return new Result(sealed, prefetchEnd, stopwatch.elapsed());
+    }
+
+    /** Prefetches up to the owner's position, and returns that position, or {@code hint} if the owner does not answer. */
+    private TakeoverHint prefetchState(Container container, TakeoverHint hint) {
+        Optional<TakeoverHint> answer = requestPosition();
+        TakeoverHint first = answer.orElse(hint);
+        scheduler.await(container.prefetch(first));
+        TakeoverHint latest = answer.flatMap(_ -> requestPosition()).orElse(first);
+        if (latest.journalOffset() != first.journalOffset()) {
+            // The owner may have published a table chunk, which would otherwise load while appends wait.
+            scheduler.await(container.prefetch(latest));
+        }
+        return latest;
+    }
+
+    private Optional<TakeoverHint> requestPosition() {
+        try {
+            return callOwner(owner -> context.transport().requestPosition(owner, containerId));
+        } catch (StatusRuntimeException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the position of the seals. If the owner does not answer, the takeover fences it. */
+    private Optional<TakeoverHint> requestHandoff() {
+        HandOffRequest request = HandOffRequest.newBuilder()
+                .setContainerId(containerId)
+                .setTarget(context.self().getIncarnation())
+                .build();
+        try {
+            return callOwner(owner -> context.transport().requestHandoff(owner, request));
+        } catch (StatusRuntimeException failure) {
+            LOG.warn("The owner did not hand off container {}: {}", containerId, failure.getMessage());
+            if (roles.readFreshRole().filter(Role::mayOpen).isEmpty()) {
+                throw new CancellationException("the handoff of container " + containerId + " is abandoned");
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the owner's answer, or empty as soon as the owner has failed over to this node. */
+    private Optional<TakeoverHint> callOwner(Function<Member, CompletableFuture<EpochPosition>> call) {
+        CompletableFuture<?> change = roles.whenChanged();
+        ClusterView view = context.coordinator().getView();
+        ContainerEntry entry = view.getContainer(containerId);
+        Optional<Member> owner = view.findMember(entry.getOwner());
+        if (Role.of(entry, context.self()) != Role.TARGET || owner.isEmpty()) {
+            return Optional.empty();
+        }
+        CompletableFuture<EpochPosition> response = call.apply(owner.get());
+        scheduler.awaitCompletion(CompletableFuture.anyOf(response, change));
+        return response.isDone() || roles.getRole() != Role.OWNER
+                ? Optional.of(Hints.toHint(scheduler.await(response))).filter(position -> position.epoch() > 0)
+                : Optional.empty();
+    }
+}
