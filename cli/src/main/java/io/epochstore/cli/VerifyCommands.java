@@ -6,6 +6,7 @@ import io.epochstore.verifier.recorder.FinalReader;
 import io.epochstore.verifier.recorder.Recorder;
 import io.epochstore.verifier.scenario.BackpressureScenario;
 import io.epochstore.verifier.scenario.FaultScenario;
+import io.epochstore.verifier.scenario.RetentionScenario;
 import io.epochstore.verifier.scenario.ZombieScenario;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,9 +42,14 @@ final class VerifyCommands {
         Path path;
     }
 
+    static final class SeedOption {
+        @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "The seed of the random choices.")
+        long value;
+    }
+
     static final class LoadOptions {
-        @Option(names = "--seed", defaultValue = "1", description = "The seed of the random choices.")
-        long seed;
+        @Mixin
+        SeedOption seed;
 
         @Option(
                 names = "--segments",
@@ -82,7 +88,7 @@ final class VerifyCommands {
             throws IOException, InterruptedException, ExecutionException {
         return checkHistory(
                 FaultScenario.recordHistory(
-                        directory.path, load.seed, load.segmentCount, Duration.ofSeconds(load.seconds)),
+                        directory.path, load.seed.value, load.segmentCount, Duration.ofSeconds(load.seconds)),
                 check);
     }
 
@@ -90,12 +96,7 @@ final class VerifyCommands {
     int runZombie(
             @Mixin DirectoryOption directory,
             @Mixin CheckOptions check,
-            @Option(
-                            names = "--seed",
-                            defaultValue = "1",
-                            paramLabel = "N",
-                            description = "The seed of the random choices.")
-                    long seed,
+@Mixin SeedOption seed,
             @Option(
                             names = "--store",
                             paramLabel = "URI",
@@ -103,7 +104,13 @@ final class VerifyCommands {
                     @Nullable
                     String storeUri)
             throws IOException, InterruptedException, ExecutionException {
-        return checkHistory(ZombieScenario.recordHistory(directory.path, seed, storeUri, this::printLine), check);
+        return checkHistory(ZombieScenario.recordHistory(directory.path, seed.value, storeUri, this::printLine), check);
+    }
+
+    @Command(name = "retention", description = "Check a local node under wrong clocks, suspensions and a pause of retention.")
+    int runRetention(@Mixin DirectoryOption directory, @Mixin CheckOptions check, @Mixin SeedOption seed)
+            throws IOException, InterruptedException, ExecutionException {
+        return checkHistory(RetentionScenario.recordHistory(directory.path, seed.value), check);
     }
 
     @Command(name = "outage", description = "Measure memory, retries and the drain time of a store outage.")
@@ -139,7 +146,7 @@ final class VerifyCommands {
             Recorder.recordDuring(
                     target.addresses,
                     history,
-                    load.seed,
+                    load.seed.value,
                     load.segmentCount,
                     () -> Thread.sleep(Duration.ofSeconds(load.seconds)));
         }

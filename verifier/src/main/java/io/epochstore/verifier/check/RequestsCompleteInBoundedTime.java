@@ -9,12 +9,12 @@ import java.util.function.Consumer;
 
 /**
  * Every call of a Java client ends within {@code maxLatency}, and the cluster acknowledges appends. Recorded ZooKeeper
- * downtime does not count, because no failover is promised during it. All other faults count.
+ * downtime and a suspension of all nodes do not count, because no failover is promised then. All other faults count.
  */
 record RequestsCompleteInBoundedTime(Duration maxLatency) implements Guarantee {
     @Override
     public void checkHistory(RecordedHistory history, Consumer<String> violations) {
-        List<Call> outages = history.findFaults(FaultKind.ZOOKEEPER_OUTAGE, FaultKind.ZOOKEEPER_DATA_LOSS);
+        List<Call> outages = history.findFaults(FaultKind.ZOOKEEPER_OUTAGE, FaultKind.ZOOKEEPER_DATA_LOSS, FaultKind.CLUSTER_SUSPENSION);
         for (Call call : history.calls()) {
             long downtimeMicros = outages.stream()
                     .mapToLong(outage -> Math.max(

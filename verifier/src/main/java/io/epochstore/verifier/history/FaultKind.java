@@ -16,5 +16,11 @@ public enum FaultKind {
     STORE_SHORT_READS,
     STORE_CORRUPT_READS,
     /** A pause during which the node loses all containers. It owns none until it is restarted for the read-back. */
-    ZOMBIE_PAUSE
+    ZOMBIE_PAUSE,
+    NODE_CLOCK_STEP,
+    STORE_CLOCK_STEP,
+    /** A pause of all nodes during which their monotonic clocks stand still. */
+    CLUSTER_SUSPENSION,
+    /** An interval throughout which an operator's pause of retention was in effect. */
+    RETENTION_PAUSE
 }

@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 final class RawWriters {
     private static final int ROUND_COUNT = 20;
     private static final Duration RESEND_INTERVAL = Duration.ofMillis(500);
+    private static final Duration MAX_APPEND_DELAY = Duration.ofMinutes(1);
 
     private final List<RawClient> nodes;
     private final HistoryFile history;
@@ -83,6 +84,16 @@ final class RawWriters {
             sendToAllNodes(session, window.get(round % 2 == 0 ? 0 : random.nextInt(window.size())));
             Thread.sleep(RESEND_INTERVAL);
         }
+    }
+
+    /** Opens a writer whose only append is sent later, so that new appends keep arriving at a node that answers nothing. */
+    void scheduleDelayedAppend(long segmentId, RandomGenerator random) throws InterruptedException {
+        Duration delay = Duration.ofMillis(random.nextLong(MAX_APPEND_DELAY.toMillis()));
+        Payload payload = payloads.createPayload(random);
+        openWriter(segmentId).ifPresent(session -> tasks.startTask("delayed append", () -> {
+            Tasks.waitUntil(delay, () -> !running.getAsBoolean());
+            sendToAllNodes(session, session.createAppend(1, payload));
+        }));
     }
 
     private Optional<Session> openWriter(long segmentId) throws InterruptedException {

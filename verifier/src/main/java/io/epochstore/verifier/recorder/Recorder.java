@@ -109,7 +109,11 @@ public final class Recorder implements AutoCloseable {
     }
 
     private void startWorkers(String name, SegmentRole role) {
-        for (RecordingClient client : clients) {
+        clients.forEach(client -> startClientWorkers(client, name, role));
+        startRawWorkers(name, role);
+    }
+
+    private void startClientWorkers(RecordingClient client, String name, SegmentRole role) {
             if (role == SegmentRole.CONDITIONAL) {
                 startWorker(
                         client, name, 100, (segment, random) -> writers.appendConditionally(client, segment, random));
@@ -140,13 +144,18 @@ public final class Recorder implements AutoCloseable {
                             chooseOffset(segment, random),
                             Duration.ofMillis(random.nextInt(2000))));
             startWorker(client, name, 3000, (segment, random) -> manageSegment(client, role, segment, random));
-        }
+    }
+
+    private void startRawWorkers(String name, SegmentRole role) {
         if (role != SegmentRole.CONDITIONAL) {
             startWorker(
                     clients.getFirst(),
                     name,
                     100,
                     (segment, random) -> rawWriters.appendToAllNodes(segment.segmentId(), random));
+        }
+        if (role == SegmentRole.KEEP_ALL || role == SegmentRole.LONG_AGE_RETENTION) {
+            startWorker(clients.getFirst(), name, 100, (segment, random) -> rawWriters.scheduleDelayedAppend(segment.segmentId(), random));
         }
         if (role == SegmentRole.TRUNCATED) {
             startWorker(

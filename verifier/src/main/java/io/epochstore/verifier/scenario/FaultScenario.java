@@ -31,6 +31,7 @@ import java.util.random.RandomGenerator;
 
 /** Records a workload while node, coordination and store faults overlap with each other and with maintenance. */
 public final class FaultScenario {
+    private static final int CLUSTER_SIZE = 3;
     private static final int CONTAINER_COUNT = 4;
     /** Each group injects one fault at a time, in shuffled rounds. */
     private static final List<List<FaultKind>> FAULT_GROUPS = List.of(
@@ -59,22 +60,9 @@ public final class FaultScenario {
     /** Runs the scenario with its files in {@code directory}, and returns the path of the history. */
     public static Path recordHistory(Path directory, long seed, int segmentCount, Duration duration)
             throws IOException, InterruptedException, ExecutionException {
-        try (var cluster = new ScenarioCluster(directory, ScenarioCluster.EMULATOR, CONTAINER_COUNT)) {
-            try (HistoryFile history = HistoryFile.create(cluster.historyPath);
-                    EpochstoreClient client = cluster.startNodes();
-                    var emulator = new EmulatorClient(URI.create(
-                            "http://" + cluster.processes.getEmulatorAddress().orElseThrow()))) {
-                var scenario = new FaultScenario(cluster.processes, emulator, client.getAdmin(), history);
-                Recorder.recordDuring(
-                        cluster.processes.getNodeAddresses(),
-                        history,
-                        seed,
-                        segmentCount,
-                        () -> scenario.injectFaults(seed, duration));
-            }
-            cluster.readFromFreshNodes();
-            cluster.deleteSegmentsAndListKeys();
-            return cluster.historyPath;
+        try (var cluster = new ScenarioCluster(directory, ScenarioCluster.EMULATOR, CLUSTER_SIZE, CONTAINER_COUNT);
+                var emulator = new EmulatorClient(cluster.processes.getEmulatorEndpoint().orElseThrow())) {
+            return cluster.recordHistory(seed, segmentCount, (client, history) -> new FaultScenario(cluster.processes, emulator, client.getAdmin(), history).injectFaults(seed, duration));
         }
     }
 
@@ -94,12 +82,7 @@ public final class FaultScenario {
                 long startMicros = history.getTimeMicros();
                 startMaintenance(random);
                 injectFault(kind, node, random);
-                history.addCall(
-                        Call.SCENARIO_CLIENT,
-                        startMicros,
-                        Call.NO_SEGMENT,
-                        new Request.InjectFault(kind, node.getAddress()),
-                        new Result.Done());
+                history.addFault(kind, node.getAddress(), startMicros);
             }
         });
     }
@@ -137,7 +120,7 @@ public final class FaultScenario {
                                 .withKeyPattern("/E\\d")
                                 .withFraction(0.02),
                         duration);
-            case ZOMBIE_PAUSE -> throw new IllegalArgumentException(kind + " belongs to ZombieScenario");
+            default -> throw new IllegalArgumentException(kind + " belongs to another scenario");
         }
     }
 

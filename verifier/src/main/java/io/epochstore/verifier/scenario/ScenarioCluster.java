@@ -3,6 +3,9 @@ package io.epochstore.verifier.scenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import java.net.URI;
+import java.util.function.BooleanSupplier;
+import io.epochstore.verifier.recorder.Recorder;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.harness.cluster.ClusterSpec;
@@ -33,20 +36,24 @@ import java.util.stream.IntStream;
 
 /** A local cluster with the steps that the recorded scenarios share. */
 final class ScenarioCluster implements AutoCloseable {
-    static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
     static final StoreSpec EMULATOR = new StoreSpec.Emulated("s3-standard", false);
-    private static final int NODE_COUNT = 3;
+    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
 
     final LocalCluster processes;
-    final Path historyPath;
+    private final Path historyPath;
     private final S3Stores stores;
     private final ObjectStore store;
 
+    /** What a scenario does while the workload is recorded. The calls of {@code client} are not recorded. */
+    interface Steps {
+        void run(EpochstoreClient client, HistoryFile history) throws InterruptedException, ExecutionException;
+    }
+
     /** Starts the store and ZooKeeper, but no node. */
-    ScenarioCluster(Path directory, StoreSpec storeSpec, int containerCount) {
+    ScenarioCluster(Path directory, StoreSpec storeSpec, int nodeCount, int containerCount) {
         historyPath = directory.resolve("history.jsonl");
         processes = LocalCluster.startWithoutNodes(
-                new ClusterSpec(directory, storeSpec, NODE_COUNT, containerCount, 0, 0, true));
+                new ClusterSpec(directory, storeSpec, nodeCount, containerCount, 0, 0, true));
         if (storeSpec instanceof StoreSpec.Emulated) {
             System.setProperty("aws.accessKeyId", LocalCluster.EMULATOR_CREDENTIAL);
             System.setProperty("aws.secretAccessKey", LocalCluster.EMULATOR_CREDENTIAL);
@@ -57,8 +64,44 @@ final class ScenarioCluster implements AutoCloseable {
         store = new RetryingObjectStore(stores.getStore(), environment, RetryPolicy.BOUNDED);
     }
 
+    static URI parseEndpoint(String storeUri) {
+        URI endpoint = StoreUri.parse(storeUri).endpoint();
+        if (endpoint == null || !endpoint.getScheme().equals("http") || endpoint.getPort() < 0) {
+            throw new IllegalArgumentException("store %s has no endpoint=http://HOST:PORT".formatted(storeUri));
+        }
+        return endpoint;
+    }
+
+    /** Fails the run unless {@code condition} becomes true, so that a scenario cannot pass vacuously. */
+    static void awaitStep(String description, BooleanSupplier condition) throws InterruptedException {
+        checkState(Tasks.waitUntil(STEP_TIMEOUT, condition), "timeout while waiting for %s", description);
+    }
+
+    /** Puts a proxy between the store and the nodes that start from now on. The caller closes it. */
+    StoreProxy startStoreProxy() throws IOException {
+        URI endpoint = parseEndpoint(processes.getStoreUri());
+        var proxy = new StoreProxy(endpoint);
+        processes.setNodeStoreUri(processes.getStoreUri().replace(endpoint.toString(), proxy.getEndpoint()));
+        return proxy;
+    }
+
+    /**
+     * Starts the nodes, records a workload during {@code steps}, reads every segment through new processes, and deletes the
+     * segments. Returns the path of the history.
+     */
+    Path recordHistory(long seed, int segmentCount, Steps steps) throws IOException, InterruptedException, ExecutionException {
+        try (HistoryFile history = HistoryFile.create(historyPath);
+                EpochstoreClient client = startNodes()) {
+            Recorder.recordDuring(processes.getNodeAddresses(), history, seed, segmentCount, () -> steps.run(client, history));
+        }
+        restartWithEmptyZooKeeper();
+        FinalReader.readSegments(processes.getNodeAddresses(), historyPath);
+        deleteSegmentsAndListKeys();
+        return historyPath;
+    }
+
     /** Starts the nodes, and returns a client once every container serves. */
-    EpochstoreClient startNodes() {
+    private EpochstoreClient startNodes() {
         // Nodes on a store that is in use would fence its owners, and the scenario ends by deleting all segments.
         checkArgument(
                 listKeys().stream().noneMatch(key -> key.contains("/epoch/")),
@@ -82,16 +125,15 @@ final class ScenarioCluster implements AutoCloseable {
         return keys;
     }
 
-    /** Kills all nodes, erases ZooKeeper, and reads every segment through new processes. */
-    void readFromFreshNodes() throws IOException, InterruptedException, ExecutionException {
+    /** Kills all nodes, erases ZooKeeper, and starts new nodes. */
+    void restartWithEmptyZooKeeper() {
         processes.killNodes();
         processes.getZooKeeper().restartEmpty();
         processes.startNodes();
-        FinalReader.readSegments(processes.getNodeAddresses(), historyPath);
     }
 
     /** Deletes all segments, runs collection and the audit ahead of their schedule, and records the remaining keys. */
-    void deleteSegmentsAndListKeys() throws IOException, InterruptedException, ExecutionException {
+    private void deleteSegmentsAndListKeys() throws IOException, InterruptedException, ExecutionException {
         try (EpochstoreClient client = connectClient();
                 HistoryFile history = HistoryFile.openForAppend(historyPath)) {
             Tasks.runForEach(

@@ -1,6 +1,7 @@
 package io.epochstore.verifier.scenario;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.epochstore.verifier.scenario.ScenarioCluster.awaitStep;
 
 import com.google.common.base.Stopwatch;
 import io.epochstore.client.EpochstoreClient;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * uploads after the successors have collected. A step that does not happen fails the run, so it cannot pass vacuously.
  */
 public final class ZombieScenario {
+    private static final int CLUSTER_SIZE = 3;
     private static final int CONTAINER_ID = 0;
     private static final int SEGMENT_COUNT = 6;
     private static final Duration MIN_PAUSE = Duration.ofSeconds(30);
@@ -42,14 +44,14 @@ public final class ZombieScenario {
     private static final long CHECKPOINT_SEGMENT_CHUNK_BYTES = 8_000_000;
 
     private final ScenarioCluster cluster;
-    private final UploadProxy proxy;
+    private final StoreProxy proxy;
     private final EpochstoreClient client;
     private final HistoryFile history;
     private final Consumer<String> progress;
 
     private ZombieScenario(
             ScenarioCluster cluster,
-            UploadProxy proxy,
+            StoreProxy proxy,
             EpochstoreClient client,
             HistoryFile history,
             Consumer<String> progress) {
@@ -68,33 +70,13 @@ public final class ZombieScenario {
     public static Path recordHistory(Path directory, long seed, @Nullable String storeUri, Consumer<String> progress)
             throws IOException, InterruptedException, ExecutionException {
         if (storeUri != null) {
-            parseEndpoint(storeUri);
+            ScenarioCluster.parseEndpoint(storeUri);
         }
-        try (var cluster = new ScenarioCluster(
-                directory, storeUri == null ? ScenarioCluster.EMULATOR : new StoreSpec.External(storeUri), 1)) {
-            String directUri = cluster.processes.getStoreUri();
-            URI endpoint = parseEndpoint(directUri);
-            try (var proxy = new UploadProxy(endpoint)) {
-                cluster.processes.setNodeStoreUri(directUri.replace(endpoint.toString(), proxy.getEndpoint()));
-                try (HistoryFile history = HistoryFile.create(cluster.historyPath);
-                        EpochstoreClient client = cluster.startNodes()) {
-                    var scenario = new ZombieScenario(cluster, proxy, client, history, progress);
-                    Recorder.recordDuring(
-                            cluster.processes.getNodeAddresses(), history, seed, SEGMENT_COUNT, scenario::runSteps);
-                }
-                cluster.readFromFreshNodes();
-                cluster.deleteSegmentsAndListKeys();
-            }
-            return cluster.historyPath;
+        StoreSpec store = storeUri == null ? ScenarioCluster.EMULATOR : new StoreSpec.External(storeUri);
+        try (var cluster = new ScenarioCluster(directory, store, CLUSTER_SIZE, 1);
+                StoreProxy proxy = cluster.startStoreProxy()) {
+            return cluster.recordHistory(seed, SEGMENT_COUNT, (client, history) -> new ZombieScenario(cluster, proxy, client, history, progress).runSteps());
         }
-    }
-
-    private static URI parseEndpoint(String storeUri) {
-        URI endpoint = StoreUri.parse(storeUri).endpoint();
-        if (endpoint == null || !endpoint.getScheme().equals("http") || endpoint.getPort() < 0) {
-            throw new IllegalArgumentException("store %s has no endpoint=http://HOST:PORT".formatted(storeUri));
-        }
-        return endpoint;
     }
 
     private void runSteps() throws InterruptedException, ExecutionException {
@@ -105,25 +87,20 @@ public final class ZombieScenario {
         long startMicros = history.getTimeMicros();
         // The owner must be stopped by the seal itself, not by an earlier message that it has a successor.
         zombie.isolateFromPeers();
-        proxy.blockEpochRecords(zombie.getId());
+        proxy.blockRequests(zombie.getId(), "epoch");
         Stopwatch pause = Stopwatch.createStarted();
         try {
             moveContainerTwice(zombie);
             progress.accept("moved twice and collected after " + pause);
             Thread.sleep(MIN_PAUSE.minus(pause.elapsed()));
-            history.addCall(
-                    Call.SCENARIO_CLIENT,
-                    startMicros,
-                    Call.NO_SEGMENT,
-                    new Request.InjectFault(FaultKind.ZOMBIE_PAUSE, zombie.getAddress()),
-                    new Result.Done());
+            history.addFault(FaultKind.ZOMBIE_PAUSE, zombie.getAddress(), startMicros);
         } finally {
             proxy.releaseUploads();
             zombie.resume();
         }
         progress.accept("resumed %s after %s".formatted(zombie.getId(), pause));
         Thread.sleep(ISOLATION_AFTER_PAUSE);
-        proxy.unblockEpochRecords();
+        proxy.unblockRequests();
         zombie.reconnectToPeers();
         awaitDeletion(awaitCreatedKeys());
     }
@@ -175,11 +152,11 @@ public final class ZombieScenario {
     private List<String> awaitCreatedKeys() throws InterruptedException {
         List<String> keys = new ArrayList<>();
         Set<String> kinds = new TreeSet<>();
-        for (UploadProxy.Upload upload : proxy.getStalledUploads()) {
+        for (StoreProxy.Upload upload : proxy.getStalledUploads()) {
             awaitStep("the upload of " + upload.key(), upload.status()::isDone);
             progress.accept("PUT %s was in flight and finished with status %s"
                     .formatted(upload.key(), upload.status().join()));
-            if (upload.status().join() == UploadProxy.CREATED_STATUS) {
+            if (upload.status().join() == StoreProxy.CREATED_STATUS) {
                 keys.add(upload.key());
                 kinds.add(upload.kind());
             }
@@ -206,10 +183,5 @@ public final class ZombieScenario {
 
     private long getMaxSegmentLength() {
         return client.listSegments("").mapToLong(SegmentInfo::length).max().orElse(0);
-    }
-
-    private static void awaitStep(String description, BooleanSupplier condition) throws InterruptedException {
-        checkState(
-                Tasks.waitUntil(ScenarioCluster.STEP_TIMEOUT, condition), "timeout while waiting for %s", description);
     }
 }

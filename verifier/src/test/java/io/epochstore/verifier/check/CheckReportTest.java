@@ -240,6 +240,16 @@ class CheckReportTest {
     }
 
     @Test
+    void detectsRetentionDuringPause() {
+        long startMicros = timeMicros;
+        addCall(new Request.SetRetention(0, 14), describeSegment(0, 28, false));
+        addCall(new Request.GetInfo(), describeSegment(14, 28, false));
+        var pause = new Request.InjectFault(FaultKind.RETENTION_PAUSE, "");
+        calls.add(new Call(Call.SCENARIO_CLIENT, startMicros, timeMicros + 1, Call.NO_SEGMENT, pause, DONE));
+        assertViolates(PausedRetentionRemovesNothing.class, "[0, 14]");
+    }
+
+    @Test
     void detectsRetentionThatSplitsAnAppend() {
         addCall(new Request.SetRetention(0, 14), describeSegment(7, 28, false));
         assertViolates(TruncationIsExact.class, "splits");

@@ -2,6 +2,9 @@ package io.epochstore.verifier.scenario;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.netty.handler.codec.DateFormatter;
+import java.util.Date;
+import java.time.Duration;
 import com.google.common.io.ByteStreams;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
@@ -29,15 +32,16 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * An HTTP proxy on loopback that stalls selected PUTs halfway through their bodies. The store observes what it would if
+ * An HTTP proxy on loopback that can block requests, shift Date headers, and stall PUTs halfway through their bodies, as if
  * the sender were paused at that byte. Each connection carries one request. Thread-safe.
  */
-final class UploadProxy implements AutoCloseable {
+final class StoreProxy implements AutoCloseable {
     static final int CREATED_STATUS = 200;
     private static final int EXISTS_STATUS = 412;
     private static final int STATUS_PREFIX_BYTES = "HTTP/1.1 200".length();
     private static final int MAX_HEAD_BYTES = 65_536;
     private static final Pattern CONTENT_LENGTH = Pattern.compile("(?im)^content-length: *(\\d+)");
+    private static final Pattern DATE = Pattern.compile("(?im)^date: *(.+)");
     private static final Pattern PUT_KEY = Pattern.compile("^PUT \\S*/(c\\d+/E\\d+/(\\w+)/\\S+)");
 
     private final URI store;
@@ -46,12 +50,13 @@ final class UploadProxy implements AutoCloseable {
     private final Map<String, String> nodeIdByStalledKind = new ConcurrentHashMap<>();
     private final List<Upload> uploads = new CopyOnWriteArrayList<>();
     private final CountDownLatch release = new CountDownLatch(1);
-    private final Set<String> nodeIdsWithoutEpochRecords = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> nodeIdByBlockedKind = new ConcurrentHashMap<>();
+    private volatile Duration clockError = Duration.ZERO;
 
     /** A stalled PUT, with the HTTP status that the store gives it after its release. */
     record Upload(String kind, String key, CompletableFuture<Integer> status) {}
 
-    UploadProxy(URI store) throws IOException {
+    StoreProxy(URI store) throws IOException {
         this.store = store;
         threads.execute(this::acceptConnections);
     }
@@ -65,13 +70,18 @@ final class UploadProxy implements AutoCloseable {
         nodeIdByStalledKind.put(kind, nodeId);
     }
 
-    /** Makes the requests of {@code nodeId} for epoch records fail with a closed connection. */
-    void blockEpochRecords(String nodeId) {
-        nodeIdsWithoutEpochRecords.add(nodeId);
+    /** Closes the connection of each request of {@code nodeId} whose key has the path component {@code kind}. */
+    void blockRequests(String nodeId, String kind) {
+        nodeIdByBlockedKind.put(kind, nodeId);
     }
 
-    void unblockEpochRecords() {
-        nodeIdsWithoutEpochRecords.clear();
+    void unblockRequests() {
+        nodeIdByBlockedKind.clear();
+    }
+
+    /** Adds {@code error} to the Date header of later responses. */
+    void setClockError(Duration error) {
+        clockError = error;
     }
 
     List<Upload> getStalledUploads() {
@@ -106,8 +116,7 @@ final class UploadProxy implements AutoCloseable {
             String head = readHead(input)
                     .replaceAll("(?im)^connection:.*\r\n", "")
                     .replace("\r\n\r\n", "\r\nConnection: close\r\n\r\n");
-            if (head.contains("/epoch/")
-                    && nodeIdsWithoutEpochRecords.stream().anyMatch(nodeId -> isSentBy(head, nodeId))) {
+            if (nodeIdByBlockedKind.entrySet().stream().anyMatch(rule -> head.contains("/" + rule.getKey() + "/") && isSentBy(head, rule.getValue()))) {
                 return;
             }
             Matcher length = CONTENT_LENGTH.matcher(head);
@@ -120,7 +129,7 @@ final class UploadProxy implements AutoCloseable {
                     ? sendStalled(
                             request, body.length / 2, new Upload(put.group(2), put.group(1), new CompletableFuture<>()))
                     : sendRequest(request);
-            node.getOutputStream().write(response);
+            node.getOutputStream().write(shiftDate(response));
         } catch (IOException | InterruptedException _) {
             // The node observes a closed connection and retries.
         }
@@ -158,6 +167,12 @@ final class UploadProxy implements AutoCloseable {
             // A store may answer and reset the connection before it has read the body.
         }
         return response.toByteArray();
+    }
+
+    private byte[] shiftDate(byte[] response) {
+        return DATE.matcher(new String(response, ISO_8859_1))
+                .replaceFirst(header -> "Date: " + DateFormatter.format(Date.from(DateFormatter.parseHttpDate(header.group(1)).toInstant().plus(clockError))))
+                .getBytes(ISO_8859_1);
     }
 
     private static boolean isSentBy(String head, String nodeId) {
