@@ -18,12 +18,8 @@ final class NamesResolveToLiveSegments implements Guarantee {
         Map<Request, List<Call>> callsByRequest =
                 history.calls().stream().collect(Collectors.groupingBy(Call::request));
         for (SegmentHistory segment : history.segments()) {
-            Call creation = segment.calls.stream()
-                    .filter(call -> call.result() instanceof Result.Description)
-                    .min(Comparator.comparingLong(Call::endMicros))
-                    .orElseThrow(() ->
-                            new IllegalArgumentException("the history never describes segment " + segment.segmentId));
-            String name = ((Result.Description) creation.result()).name();
+            Call creation = segment.findFirstDescription();
+            String name = segment.findName();
             long deletionMicros = segment.findEarliestEffectMicros(Request.Delete.class);
             Stream.of(new Request.Create(name), new Request.Lookup(name), new Request.ListSegments())
                     .flatMap(request -> callsByRequest.getOrDefault(request, List.of()).stream())

@@ -72,6 +72,18 @@ final class SegmentHistory {
         return located;
     }
 
+    /** Returns the call that first proved that the segment exists. */
+    Call findFirstDescription() {
+        return calls.stream()
+                .filter(call -> call.result() instanceof Result.Description)
+                .min(Comparator.comparingLong(Call::endMicros))
+                .orElseThrow(() -> new IllegalArgumentException("the history never describes segment " + segmentId));
+    }
+
+    String findName() {
+        return ((Result.Description) findFirstDescription().result()).name();
+    }
+
     Optional<Call> findFirstAttempt(int payloadId) {
         return Optional.ofNullable(firstAttempts.get(payloadId));
     }

@@ -250,6 +250,17 @@ class CheckReportTest {
     }
 
     @Test
+    void detectsCreateAppliedTwice() {
+        addCall("other", Call.NO_SEGMENT, new Request.Create("b"), UNKNOWN);
+        addCall("other", 8, new Request.Lookup("b"), new Result.Description(8, "b", 0, 0, false));
+        addCall("other", 8, new Request.Delete(), DONE);
+        assertThat(findViolations()).doesNotContainKey(CreatesApplyAtMostOnce.class.getSimpleName());
+
+        addCall("other", 9, new Request.Lookup("b"), new Result.Description(9, "b", 0, 0, false));
+        assertViolates(CreatesApplyAtMostOnce.class, "segmentId=9");
+    }
+
+    @Test
     void detectsRetentionThatSplitsAnAppend() {
         addCall(new Request.SetRetention(0, 14), describeSegment(7, 28, false));
         assertViolates(TruncationIsExact.class, "splits");
