@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 public final class RetentionScenario {
     private static final Duration CLOCK_ERROR = Duration.ofHours(3);
     private static final Duration SUSPENSION = Recorder.LONG_MAX_AGE.minusSeconds(10);
-    private static final Duration EPOCH_END_DELAY = Duration.ofSeconds(2);
+    private static final Duration EPOCH_END_DELAY = Duration.ofSeconds(3);
     /** Two runs of the retention job. */
     private static final Duration OBSERVATION = Duration.ofSeconds(11);
 
@@ -92,11 +92,14 @@ public final class RetentionScenario {
         nodeClocks.rewindMonotonicClock(SUSPENSION);
         nodeClocks.setWallClockError(wallClockErrorAtResume);
         proxy.blockRequests(node.getId(), "journal");
+        // Until its first response, the owner cannot learn the time from the store.
+        proxy.setResponseDelay(EPOCH_END_DELAY.dividedBy(2));
         node.resume();
         history.addFault(FaultKind.CLUSTER_SUSPENSION, node.getAddress(), startMicros);
         Thread.sleep(EPOCH_END_DELAY);
         node.kill();
         proxy.unblockRequests();
+        proxy.setResponseDelay(Duration.ZERO);
         nodeClocks.setWallClockError(Duration.ZERO);
         node.start();
         Thread.sleep(OBSERVATION.multipliedBy(2));

@@ -32,8 +32,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * An HTTP proxy on loopback that can block requests, shift Date headers, and stall PUTs halfway through their bodies, as if
- * the sender were paused at that byte. Each connection carries one request. Thread-safe.
+ * An HTTP proxy on loopback that can block requests, delay responses, shift Date headers, and stall PUTs halfway through
+ * their bodies, as if the sender were paused at that byte. Each connection carries one request. Thread-safe.
  */
 final class StoreProxy implements AutoCloseable {
     static final int CREATED_STATUS = 200;
@@ -52,6 +52,7 @@ final class StoreProxy implements AutoCloseable {
     private final CountDownLatch release = new CountDownLatch(1);
     private final Map<String, String> nodeIdByBlockedKind = new ConcurrentHashMap<>();
     private volatile Duration clockError = Duration.ZERO;
+    private volatile Duration responseDelay = Duration.ZERO;
 
     /** A stalled PUT, with the HTTP status that the store gives it after its release. */
     record Upload(String kind, String key, CompletableFuture<Integer> status) {}
@@ -82,6 +83,10 @@ final class StoreProxy implements AutoCloseable {
     /** Adds {@code error} to the Date header of later responses. */
     void setClockError(Duration error) {
         clockError = error;
+    }
+
+    void setResponseDelay(Duration delay) {
+        responseDelay = delay;
     }
 
     List<Upload> getStalledUploads() {
@@ -129,6 +134,7 @@ final class StoreProxy implements AutoCloseable {
                     ? sendStalled(
                             request, body.length / 2, new Upload(put.group(2), put.group(1), new CompletableFuture<>()))
                     : sendRequest(request);
+            Thread.sleep(responseDelay);
             node.getOutputStream().write(shiftDate(response));
         } catch (IOException | InterruptedException _) {
             // The node observes a closed connection and retries.
