@@ -41,6 +41,9 @@ public sealed interface Request {
 
     record Tail(long offset) implements Request {}
 
+    /** A part of a {@link Tail} in which nothing was delivered. Short ones are not recorded. */
+    record AwaitDelivery(long segmentId) implements Request {}
+
     /** A listing of the object store, after all segments were deleted and the collector had time to finish. */
     record ListObjects() implements Request {}
 

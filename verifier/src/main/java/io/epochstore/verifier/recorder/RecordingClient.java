@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,6 +37,7 @@ import java.util.function.Supplier;
 /** A Java client with its own connections, whose calls are recorded. Thread-safe; methods block. */
 final class RecordingClient implements AutoCloseable {
     private static final Duration TAIL_TIMEOUT = Duration.ofMinutes(2);
+    private static final long MIN_RECORDED_STALL_MICROS = 1_000_000;
 
     private final String name;
     private final HistoryFile history;
@@ -118,7 +120,11 @@ final class RecordingClient implements AutoCloseable {
     void tailSegment(long segmentId, long offset, Duration duration) throws InterruptedException {
         long startMicros = history.getTimeMicros();
         var decoder = new FragmentDecoder(offset);
-        Subscription subscription = client.subscribe(segmentId, offset, decoder::addBytes, Thread::startVirtualThread);
+        var lastDeliveryMicros = new AtomicLong(startMicros);
+        Subscription subscription = client.subscribe(segmentId, offset, (deliveredOffset, bytes) -> {
+            recordStall(segmentId, lastDeliveryMicros);
+            decoder.addBytes(deliveredOffset, bytes);
+        }, Thread::startVirtualThread);
         CompletableFuture<Long> completion = subscription.getCompletion();
         Tasks.waitUntil(duration, completion::isDone);
         long length = requestDescription(segmentId, new Request.GetInfo(), () -> client.getSegmentInfo(segmentId))
@@ -127,6 +133,7 @@ final class RecordingClient implements AutoCloseable {
         Tasks.waitUntil(TAIL_TIMEOUT, () -> completion.isDone() || decoder.getNextOffset() >= length);
         Future.State state = completion.state();
         subscription.close();
+        recordStall(segmentId, lastDeliveryMicros);
         history.addCall(
                 name,
                 startMicros,
@@ -181,6 +188,15 @@ final class RecordingClient implements AutoCloseable {
     @Override
     public void close() {
         client.abort();
+    }
+
+    /** Ends the stall that began at {@code lastDeliveryMicros}, and advances that time. */
+    private void recordStall(long segmentId, AtomicLong lastDeliveryMicros) {
+        long endMicros = history.getTimeMicros();
+        long startMicros = lastDeliveryMicros.getAndSet(endMicros);
+        if (endMicros - startMicros >= MIN_RECORDED_STALL_MICROS) {
+            history.addCall(name, startMicros, Call.NO_SEGMENT, new Request.AwaitDelivery(segmentId), new Result.Done());
+        }
     }
 
     private Optional<Result.Description> requestDescription(

@@ -331,6 +331,15 @@ class CheckReportTest {
         assertViolates(RequestsCompleteInBoundedTime.class, "30500 ms");
     }
 
+    @ParameterizedTest
+    @CsvSource({"256000000, 31, 1, true", "512000000, 61, 1, true", "512000000, 60, 31, true", "512000000, 60, 30, false"})
+    void detectsSlowOrStalledSubscription(int deliveredBytes, long seconds, long stallSeconds, boolean expectedViolation) {
+        var data = new Result.Data(0, List.of(new Fragment(1, 0, deliveredBytes)), false);
+        calls.add(new Call("other", 0, seconds * SECOND_MICROS, SEGMENT_ID, new Request.Tail(0), data));
+        calls.add(new Call("other", 0, stallSeconds * SECOND_MICROS, Call.NO_SEGMENT, new Request.AwaitDelivery(SEGMENT_ID), DONE));
+        assertThat(findViolations().containsKey(RequestsCompleteInBoundedTime.class.getSimpleName())).isEqualTo(expectedViolation);
+    }
+
     @Test
     void detectsCorruptionErrorWithoutFault() {
         addCall(new Request.Read(0, 700), createRefusal(ErrorReason.DATA_CORRUPTED));
