@@ -96,7 +96,7 @@ final class VerifyCommands {
     int runZombie(
             @Mixin DirectoryOption directory,
             @Mixin CheckOptions check,
-@Mixin SeedOption seed,
+            @Mixin SeedOption seed,
             @Option(
                             names = "--store",
                             paramLabel = "URI",
@@ -107,7 +107,9 @@ final class VerifyCommands {
         return checkHistory(ZombieScenario.recordHistory(directory.path, seed.value, storeUri, this::printLine), check);
     }
 
-    @Command(name = "retention", description = "Check a local node under wrong clocks, suspensions and a pause of retention.")
+    @Command(
+            name = "retention",
+            description = "Check a local node under wrong clocks, suspensions and a pause of retention.")
     int runRetention(@Mixin DirectoryOption directory, @Mixin CheckOptions check, @Mixin SeedOption seed)
             throws IOException, InterruptedException, ExecutionException {
         return checkHistory(RetentionScenario.recordHistory(directory.path, seed.value), check);

@@ -33,7 +33,9 @@ public record CheckReport(
                 new OpeningFencesEarlierWriters(),
                 new SealsAndDeletionsAreFinal(),
                 new NamesResolveToLiveSegments(),
-                new CreatesApplyAtMostOnce(), new TruncationIsExact(), new PausedRetentionRemovesNothing(),
+                new CreatesApplyAtMostOnce(),
+                new TruncationIsExact(),
+                new PausedRetentionRemovesNothing(),
                 new TimeLookupsSkipNothing(),
                 new ErrorsHaveCauses())) {
             String name = guarantee.getClass().getSimpleName();

@@ -31,7 +31,7 @@ final class ErrorsHaveCauses implements Guarantee {
         return switch (reason) {
             case INTERNAL, INVALID_ARGUMENT, CHECKSUM_MISMATCH, APPEND_TOO_LARGE, SEQUENCE_GAP -> false;
             // Raw clients acknowledge no sequence.
-            case SEQUENCE_EXPIRED -> !call.client().startsWith(Call.RAW_CLIENT_PREFIX);
+            case SEQUENCE_EXPIRED -> !call.wasSentByRawClient();
             case DATA_CORRUPTED ->
                 corruptions.stream()
                         .anyMatch(fault -> fault.startMicros() <= call.endMicros()

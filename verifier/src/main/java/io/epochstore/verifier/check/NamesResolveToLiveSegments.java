@@ -4,7 +4,6 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.verifier.history.Call;
 import io.epochstore.verifier.history.Request;
 import io.epochstore.verifier.history.Result;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

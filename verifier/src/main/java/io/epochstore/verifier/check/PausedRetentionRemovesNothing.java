@@ -22,12 +22,15 @@ final class PausedRetentionRemovesNothing implements Guarantee {
     private static void checkSegment(SegmentHistory segment, Call pause, Consumer<String> violations) {
         SortedSet<Long> startOffsets = new TreeSet<>();
         for (Call call : segment.calls) {
-            if (call.result() instanceof Result.Description description && call.startMicros() > pause.startMicros() && call.endMicros() < pause.endMicros()) {
+            if (call.result() instanceof Result.Description description
+                    && call.startMicros() > pause.startMicros()
+                    && call.endMicros() < pause.endMicros()) {
                 startOffsets.add(description.startOffset());
             }
         }
         if (startOffsets.size() > 1) {
-            violations.accept("segment %s had the start offsets %s during %s".formatted(segment.segmentId, startOffsets, pause));
+            violations.accept(
+                    "segment %s had the start offsets %s during %s".formatted(segment.segmentId, startOffsets, pause));
         }
     }
 }

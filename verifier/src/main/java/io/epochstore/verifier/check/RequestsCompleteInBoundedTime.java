@@ -1,9 +1,9 @@
 package io.epochstore.verifier.check;
 
-import io.epochstore.verifier.history.Result;
 import io.epochstore.verifier.history.Call;
 import io.epochstore.verifier.history.FaultKind;
 import io.epochstore.verifier.history.Request;
+import io.epochstore.verifier.history.Result;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,7 +21,8 @@ record RequestsCompleteInBoundedTime(Duration maxLatency) implements Guarantee {
 
     @Override
     public void checkHistory(RecordedHistory history, Consumer<String> violations) {
-        List<Call> outages = history.findFaults(FaultKind.ZOOKEEPER_OUTAGE, FaultKind.ZOOKEEPER_DATA_LOSS, FaultKind.CLUSTER_SUSPENSION);
+        List<Call> outages = history.findFaults(
+                FaultKind.ZOOKEEPER_OUTAGE, FaultKind.ZOOKEEPER_DATA_LOSS, FaultKind.CLUSTER_SUSPENSION);
         for (Call call : history.calls()) {
             long downtimeMicros = outages.stream()
                     .mapToLong(outage -> Math.max(
@@ -42,12 +43,14 @@ record RequestsCompleteInBoundedTime(Duration maxLatency) implements Guarantee {
 
     private Duration computeLimit(Call call) {
         long deliveredBytes = call.result() instanceof Result.Data data ? data.computeEndOffset() - data.offset() : 0;
-        return deliveredBytes <= CATCH_UP_BYTES ? maxLatency : maxLatency.multipliedBy(deliveredBytes).dividedBy(CATCH_UP_BYTES);
+        return deliveredBytes <= CATCH_UP_BYTES
+                ? maxLatency
+                : maxLatency.multipliedBy(deliveredBytes).dividedBy(CATCH_UP_BYTES);
     }
 
     /** Returns zero for a fault or a raw call, which lasts as long as its node is paused. */
     static Duration getClientLatency(Call call) {
-        return call.client().startsWith(Call.RAW_CLIENT_PREFIX) || call.client().equals(Call.SCENARIO_CLIENT)
+        return call.wasSentByRawClient() || call.client().equals(Call.SCENARIO_CLIENT)
                 ? Duration.ZERO
                 : Duration.ofNanos((call.endMicros() - call.startMicros()) * 1000);
     }

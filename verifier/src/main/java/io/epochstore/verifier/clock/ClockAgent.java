@@ -59,19 +59,22 @@ public final class ClockAgent implements ClassFileTransformer {
     }
 
     @Override
-    public byte @Nullable [] transform(ClassLoader loader, String className, Class<?> redefinedClass, ProtectionDomain domain, byte[] bytes) {
+    public byte @Nullable [] transform(
+            ClassLoader loader, String className, Class<?> redefinedClass, ProtectionDomain domain, byte[] bytes) {
         if (!className.startsWith(CLOCK_PACKAGE)) {
             return null;
         }
         ClassFile classFile = ClassFile.of();
-        return classFile.transformClass(classFile.parse(bytes), ClassTransform.transformingMethodBodies(ClockAgent::redirectClockCall));
+        return classFile.transformClass(
+                classFile.parse(bytes), ClassTransform.transformingMethodBodies(ClockAgent::redirectClockCall));
     }
 
     private static void redirectClockCall(CodeBuilder code, CodeElement element) {
         if (element instanceof InvokeInstruction call
                 && call.owner().asInternalName().equals("java/lang/System")
                 && CLOCK_METHODS.contains(call.name().stringValue())) {
-            code.invokestatic(ClassDesc.of(ClockAgent.class.getName()), call.name().stringValue(), call.typeSymbol());
+            code.invokestatic(
+                    ClassDesc.of(ClockAgent.class.getName()), call.name().stringValue(), call.typeSymbol());
         } else {
             code.with(element);
         }

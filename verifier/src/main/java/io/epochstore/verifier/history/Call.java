@@ -14,12 +14,26 @@ public record Call(String client, long startMicros, long endMicros, long segment
     public static final String READ_BACK_CLIENT = "read-back";
     public static final String SCENARIO_CLIENT = "scenario";
 
+    /**
+     * Returns whether the call may have changed its segment. A Java client's refusal promises no effect only on segments that
+     * still exist, since an earlier attempt can precede the deletion. For appends it reports an unknown outcome instead.
+     */
     public boolean mayHaveEffect() {
-        return !(result instanceof Result.Refused || result instanceof Result.NotApplied);
+        return hasSucceeded()
+                || result instanceof Result.Unknown
+                || (wasRefusedWith(ErrorReason.SEGMENT_NOT_FOUND)
+                        && !wasSentByRawClient()
+                        && !(request instanceof Request.Append));
     }
 
     public boolean hasSucceeded() {
-        return mayHaveEffect() && !(result instanceof Result.Unknown);
+        return !(result instanceof Result.Refused
+                || result instanceof Result.NotApplied
+                || result instanceof Result.Unknown);
+    }
+
+    public boolean wasSentByRawClient() {
+        return client.startsWith(RAW_CLIENT_PREFIX);
     }
 
     public boolean wasRefusedWith(ErrorReason reason) {

@@ -64,7 +64,12 @@ public final class HistoryFile implements AutoCloseable {
 
     /** Records a fault that ends now. */
     public void addFault(FaultKind kind, String target, long startMicros) {
-        addCall(Call.SCENARIO_CLIENT, startMicros, Call.NO_SEGMENT, new Request.InjectFault(kind, target), new Result.Done());
+        addCall(
+                Call.SCENARIO_CLIENT,
+                startMicros,
+                Call.NO_SEGMENT,
+                new Request.InjectFault(kind, target),
+                new Result.Done());
     }
 
     @Override

@@ -90,10 +90,11 @@ final class RawWriters {
     void scheduleDelayedAppend(long segmentId, RandomGenerator random) throws InterruptedException {
         Duration delay = Duration.ofMillis(random.nextLong(MAX_APPEND_DELAY.toMillis()));
         Payload payload = payloads.createPayload(random);
-        openWriter(segmentId).ifPresent(session -> tasks.startTask("delayed append", () -> {
-            Tasks.waitUntil(delay, () -> !running.getAsBoolean());
-            sendToAllNodes(session, session.createAppend(1, payload));
-        }));
+        openWriter(segmentId)
+                .ifPresent(session -> tasks.startTask("delayed append", () -> {
+                    Tasks.waitUntil(delay, () -> !running.getAsBoolean());
+                    sendToAllNodes(session, session.createAppend(1, payload));
+                }));
     }
 
     private Optional<Session> openWriter(long segmentId) throws InterruptedException {

@@ -114,36 +114,33 @@ public final class Recorder implements AutoCloseable {
     }
 
     private void startClientWorkers(RecordingClient client, String name, SegmentRole role) {
-            if (role == SegmentRole.CONDITIONAL) {
-                startWorker(
-                        client, name, 100, (segment, random) -> writers.appendConditionally(client, segment, random));
-            } else {
-                startWorker(
-                        client,
-                        name,
-                        100,
-                        (segment, random) -> writers.appendWithResends(client, segment.segmentId(), random));
-                startWorker(
-                        client,
-                        name,
-                        1500,
-                        (segment, random) -> writers.appendWithSharedId(client, segment.segmentId(), random));
-            }
+        if (role == SegmentRole.CONDITIONAL) {
+            startWorker(client, name, 100, (segment, random) -> writers.appendConditionally(client, segment, random));
+        } else {
             startWorker(
                     client,
                     name,
-                    400,
-                    (segment, random) -> client.readRange(segment.segmentId(), chooseOffset(segment, random), (int)
-                            Payload.alignOffset(random.nextInt(MAX_READ_BYTES))));
+                    100,
+                    (segment, random) -> writers.appendWithResends(client, segment.segmentId(), random));
             startWorker(
                     client,
                     name,
-                    1000,
-                    (segment, random) -> client.tailSegment(
-                            segment.segmentId(),
-                            chooseOffset(segment, random),
-                            Duration.ofMillis(random.nextInt(2000))));
-            startWorker(client, name, 3000, (segment, random) -> manageSegment(client, role, segment, random));
+                    1500,
+                    (segment, random) -> writers.appendWithSharedId(client, segment.segmentId(), random));
+        }
+        startWorker(
+                client,
+                name,
+                400,
+                (segment, random) -> client.readRange(segment.segmentId(), chooseOffset(segment, random), (int)
+                        Payload.alignOffset(random.nextInt(MAX_READ_BYTES))));
+        startWorker(
+                client,
+                name,
+                1000,
+                (segment, random) -> client.tailSegment(
+                        segment.segmentId(), chooseOffset(segment, random), Duration.ofMillis(random.nextInt(2000))));
+        startWorker(client, name, 3000, (segment, random) -> manageSegment(client, role, segment, random));
     }
 
     private void startRawWorkers(String name, SegmentRole role) {
@@ -155,7 +152,11 @@ public final class Recorder implements AutoCloseable {
                     (segment, random) -> rawWriters.appendToAllNodes(segment.segmentId(), random));
         }
         if (role == SegmentRole.KEEP_ALL || role == SegmentRole.LONG_AGE_RETENTION) {
-            startWorker(clients.getFirst(), name, 100, (segment, random) -> rawWriters.scheduleDelayedAppend(segment.segmentId(), random));
+            startWorker(
+                    clients.getFirst(),
+                    name,
+                    100,
+                    (segment, random) -> rawWriters.scheduleDelayedAppend(segment.segmentId(), random));
         }
         if (role == SegmentRole.TRUNCATED) {
             startWorker(

@@ -121,10 +121,14 @@ final class RecordingClient implements AutoCloseable {
         long startMicros = history.getTimeMicros();
         var decoder = new FragmentDecoder(offset);
         var lastDeliveryMicros = new AtomicLong(startMicros);
-        Subscription subscription = client.subscribe(segmentId, offset, (deliveredOffset, bytes) -> {
-            recordStall(segmentId, lastDeliveryMicros);
-            decoder.addBytes(deliveredOffset, bytes);
-        }, Thread::startVirtualThread);
+        Subscription subscription = client.subscribe(
+                segmentId,
+                offset,
+                (deliveredOffset, bytes) -> {
+                    recordStall(segmentId, lastDeliveryMicros);
+                    decoder.addBytes(deliveredOffset, bytes);
+                },
+                Thread::startVirtualThread);
         CompletableFuture<Long> completion = subscription.getCompletion();
         Tasks.waitUntil(duration, completion::isDone);
         long length = requestDescription(segmentId, new Request.GetInfo(), () -> client.getSegmentInfo(segmentId))
@@ -195,7 +199,8 @@ final class RecordingClient implements AutoCloseable {
         long endMicros = history.getTimeMicros();
         long startMicros = lastDeliveryMicros.getAndSet(endMicros);
         if (endMicros - startMicros >= MIN_RECORDED_STALL_MICROS) {
-            history.addCall(name, startMicros, Call.NO_SEGMENT, new Request.AwaitDelivery(segmentId), new Result.Done());
+            history.addCall(
+                    name, startMicros, Call.NO_SEGMENT, new Request.AwaitDelivery(segmentId), new Result.Done());
         }
     }
 

@@ -1,7 +1,6 @@
 package io.epochstore.verifier.scenario;
 
 import io.epochstore.client.AdminClient;
-import io.epochstore.client.EpochstoreClient;
 import io.epochstore.emulator.control.EmulatorClient;
 import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
@@ -10,14 +9,9 @@ import io.epochstore.harness.cluster.LocalCluster;
 import io.epochstore.harness.cluster.LocalNode;
 import io.epochstore.harness.cluster.LocalZooKeeper;
 import io.epochstore.harness.task.Tasks;
-import io.epochstore.verifier.history.Call;
 import io.epochstore.verifier.history.FaultKind;
 import io.epochstore.verifier.history.HistoryFile;
-import io.epochstore.verifier.history.Request;
-import io.epochstore.verifier.history.Result;
-import io.epochstore.verifier.recorder.Recorder;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,8 +55,13 @@ public final class FaultScenario {
     public static Path recordHistory(Path directory, long seed, int segmentCount, Duration duration)
             throws IOException, InterruptedException, ExecutionException {
         try (var cluster = new ScenarioCluster(directory, ScenarioCluster.EMULATOR, CLUSTER_SIZE, CONTAINER_COUNT);
-                var emulator = new EmulatorClient(cluster.processes.getEmulatorEndpoint().orElseThrow())) {
-            return cluster.recordHistory(seed, segmentCount, (client, history) -> new FaultScenario(cluster.processes, emulator, client.getAdmin(), history).injectFaults(seed, duration));
+                var emulator = new EmulatorClient(
+                        cluster.processes.getEmulatorEndpoint().orElseThrow())) {
+            return cluster.recordHistory(
+                    seed,
+                    segmentCount,
+                    (client, history) -> new FaultScenario(cluster.processes, emulator, client.getAdmin(), history)
+                            .injectFaults(seed, duration));
         }
     }
 

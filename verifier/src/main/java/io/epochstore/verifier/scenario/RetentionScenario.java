@@ -35,7 +35,12 @@ public final class RetentionScenario {
     private final HistoryFile history;
     private final LocalNode node;
 
-    private RetentionScenario(ScenarioCluster cluster, StoreProxy proxy, ClockOffsets nodeClocks, EpochstoreClient client, HistoryFile history) {
+    private RetentionScenario(
+            ScenarioCluster cluster,
+            StoreProxy proxy,
+            ClockOffsets nodeClocks,
+            EpochstoreClient client,
+            HistoryFile history) {
         this.cluster = cluster;
         this.proxy = proxy;
         this.nodeClocks = nodeClocks;
@@ -45,13 +50,17 @@ public final class RetentionScenario {
     }
 
     /** Runs the scenario with its files in {@code directory}, and returns the path of the history. */
-    public static Path recordHistory(Path directory, long seed) throws IOException, InterruptedException, ExecutionException {
+    public static Path recordHistory(Path directory, long seed)
+            throws IOException, InterruptedException, ExecutionException {
         try (var cluster = new ScenarioCluster(directory, ScenarioCluster.EMULATOR, 1, 1);
                 StoreProxy proxy = cluster.startStoreProxy()) {
             Path offsetsPath = directory.toAbsolutePath().resolve("clock-offsets");
             var nodeClocks = new ClockOffsets(offsetsPath);
             cluster.processes.setNodeJvmOptions(ClockAgent.createJvmOptions(offsetsPath));
-            return cluster.recordHistory(seed, Recorder.ROLE_COUNT, (client, history) -> new RetentionScenario(cluster, proxy, nodeClocks, client, history).runSteps());
+            return cluster.recordHistory(
+                    seed,
+                    Recorder.ROLE_COUNT,
+                    (client, history) -> new RetentionScenario(cluster, proxy, nodeClocks, client, history).runSteps());
         }
     }
 
@@ -122,12 +131,15 @@ public final class RetentionScenario {
     private void awaitExpiry() throws InterruptedException {
         for (SegmentInfo segment : client.listSegments("").toList()) {
             if (segment.retention().maxAgeMillis() > 0) {
-                awaitStep("the expiry of " + segment, () -> client.getSegmentInfo(segment.segmentId()).join().startOffset() >= segment.length());
+                awaitStep(
+                        "the expiry of " + segment,
+                        () -> client.getSegmentInfo(segment.segmentId()).join().startOffset() >= segment.length());
             }
         }
     }
 
     private boolean isRetentionPaused() {
-        return client.getAdmin().getNodeStatus(node.getAddress()).join().getContainersList().stream().anyMatch(ContainerReport::getRetentionPaused);
+        return client.getAdmin().getNodeStatus(node.getAddress()).join().getContainersList().stream()
+                .anyMatch(ContainerReport::getRetentionPaused);
     }
 }

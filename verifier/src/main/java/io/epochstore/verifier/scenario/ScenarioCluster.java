@@ -3,9 +3,6 @@ package io.epochstore.verifier.scenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import java.net.URI;
-import java.util.function.BooleanSupplier;
-import io.epochstore.verifier.recorder.Recorder;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.harness.cluster.ClusterSpec;
@@ -25,13 +22,16 @@ import io.epochstore.verifier.history.HistoryFile;
 import io.epochstore.verifier.history.Request;
 import io.epochstore.verifier.history.Result;
 import io.epochstore.verifier.recorder.FinalReader;
+import io.epochstore.verifier.recorder.Recorder;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** A local cluster with the steps that the recorded scenarios share. */
@@ -89,10 +89,12 @@ final class ScenarioCluster implements AutoCloseable {
      * Starts the nodes, records a workload during {@code steps}, reads every segment through new processes, and deletes the
      * segments. Returns the path of the history.
      */
-    Path recordHistory(long seed, int segmentCount, Steps steps) throws IOException, InterruptedException, ExecutionException {
+    Path recordHistory(long seed, int segmentCount, Steps steps)
+            throws IOException, InterruptedException, ExecutionException {
         try (HistoryFile history = HistoryFile.create(historyPath);
                 EpochstoreClient client = startNodes()) {
-            Recorder.recordDuring(processes.getNodeAddresses(), history, seed, segmentCount, () -> steps.run(client, history));
+            Recorder.recordDuring(
+                    processes.getNodeAddresses(), history, seed, segmentCount, () -> steps.run(client, history));
         }
         restartWithEmptyZooKeeper();
         FinalReader.readSegments(processes.getNodeAddresses(), historyPath);

@@ -2,12 +2,10 @@ package io.epochstore.verifier.scenario;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.netty.handler.codec.DateFormatter;
-import java.util.Date;
-import java.time.Duration;
 import com.google.common.io.ByteStreams;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
+import io.netty.handler.codec.DateFormatter;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -18,9 +16,10 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
+import java.time.Duration;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -121,7 +120,8 @@ final class StoreProxy implements AutoCloseable {
             String head = readHead(input)
                     .replaceAll("(?im)^connection:.*\r\n", "")
                     .replace("\r\n\r\n", "\r\nConnection: close\r\n\r\n");
-            if (nodeIdByBlockedKind.entrySet().stream().anyMatch(rule -> head.contains("/" + rule.getKey() + "/") && isSentBy(head, rule.getValue()))) {
+            if (nodeIdByBlockedKind.entrySet().stream()
+                    .anyMatch(rule -> head.contains("/" + rule.getKey() + "/") && isSentBy(head, rule.getValue()))) {
                 return;
             }
             Matcher length = CONTENT_LENGTH.matcher(head);
@@ -177,7 +177,10 @@ final class StoreProxy implements AutoCloseable {
 
     private byte[] shiftDate(byte[] response) {
         return DATE.matcher(new String(response, ISO_8859_1))
-                .replaceFirst(header -> "Date: " + DateFormatter.format(Date.from(DateFormatter.parseHttpDate(header.group(1)).toInstant().plus(clockError))))
+                .replaceFirst(header -> "Date: "
+                        + DateFormatter.format(Date.from(DateFormatter.parseHttpDate(header.group(1))
+                                .toInstant()
+                                .plus(clockError))))
                 .getBytes(ISO_8859_1);
     }
 

@@ -8,16 +8,9 @@ import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.harness.cluster.LocalNode;
 import io.epochstore.harness.cluster.StoreSpec;
-import io.epochstore.harness.task.Tasks;
-import io.epochstore.objectstore.s3.StoreUri;
-import io.epochstore.verifier.history.Call;
 import io.epochstore.verifier.history.FaultKind;
 import io.epochstore.verifier.history.HistoryFile;
-import io.epochstore.verifier.history.Request;
-import io.epochstore.verifier.history.Result;
-import io.epochstore.verifier.recorder.Recorder;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +19,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +67,10 @@ public final class ZombieScenario {
         StoreSpec store = storeUri == null ? ScenarioCluster.EMULATOR : new StoreSpec.External(storeUri);
         try (var cluster = new ScenarioCluster(directory, store, CLUSTER_SIZE, 1);
                 StoreProxy proxy = cluster.startStoreProxy()) {
-            return cluster.recordHistory(seed, SEGMENT_COUNT, (client, history) -> new ZombieScenario(cluster, proxy, client, history, progress).runSteps());
+            return cluster.recordHistory(
+                    seed,
+                    SEGMENT_COUNT,
+                    (client, history) -> new ZombieScenario(cluster, proxy, client, history, progress).runSteps());
         }
     }
 

@@ -256,6 +256,7 @@ class CheckReportTest {
         addCall("other", 8, new Request.Delete(), DONE);
         assertThat(findViolations()).doesNotContainKey(CreatesApplyAtMostOnce.class.getSimpleName());
 
+        addCall("other", Call.NO_SEGMENT, new Request.Create("b"), createRefusal(ErrorReason.SEGMENT_EXISTS));
         addCall("other", 9, new Request.Lookup("b"), new Result.Description(9, "b", 0, 0, false));
         assertViolates(CreatesApplyAtMostOnce.class, "segmentId=9");
     }
@@ -332,12 +333,25 @@ class CheckReportTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"256000000, 31, 1, true", "512000000, 61, 1, true", "512000000, 60, 31, true", "512000000, 60, 30, false"})
-    void detectsSlowOrStalledSubscription(int deliveredBytes, long seconds, long stallSeconds, boolean expectedViolation) {
+    @CsvSource({
+        "256000000, 31, 1, true",
+        "512000000, 61, 1, true",
+        "512000000, 60, 31, true",
+        "512000000, 60, 30, false"
+    })
+    void detectsSlowOrStalledSubscription(
+            int deliveredBytes, long seconds, long stallSeconds, boolean expectedViolation) {
         var data = new Result.Data(0, List.of(new Fragment(1, 0, deliveredBytes)), false);
         calls.add(new Call("other", 0, seconds * SECOND_MICROS, SEGMENT_ID, new Request.Tail(0), data));
-        calls.add(new Call("other", 0, stallSeconds * SECOND_MICROS, Call.NO_SEGMENT, new Request.AwaitDelivery(SEGMENT_ID), DONE));
-        assertThat(findViolations().containsKey(RequestsCompleteInBoundedTime.class.getSimpleName())).isEqualTo(expectedViolation);
+        calls.add(new Call(
+                "other",
+                0,
+                stallSeconds * SECOND_MICROS,
+                Call.NO_SEGMENT,
+                new Request.AwaitDelivery(SEGMENT_ID),
+                DONE));
+        assertThat(findViolations().containsKey(RequestsCompleteInBoundedTime.class.getSimpleName()))
+                .isEqualTo(expectedViolation);
     }
 
     @Test
