@@ -2,32 +2,44 @@ package io.epochstore.emulator.storage;
 
 import com.google.common.collect.Iterators;
 import io.netty.buffer.ByteBuf;
+import io.netty.util.IllegalReferenceCountException;
 import java.util.Iterator;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps each upload's buffer as the object. The map and every open reader hold one reference to it. */
+/**
+ * Keeps each upload's buffer as the object. The map and every open reader hold one reference to it.
+ *
+ * <p>Lock-free: handing a contended monitor from one virtual thread to the next takes longer than the interval between
+ * the GETs of a burst, so the first contention would start a lock convoy.
+ */
 final class MemoryObjects implements UploadedObjects {
     private final ConcurrentNavigableMap<String, StoredObject> objects =
             new ConcurrentSkipListMap<>(ObjectInfo::compareKeys);
 
     @Override
-    public synchronized boolean createObject(ObjectInfo info, ContentBuffer content) {
+    public boolean createObject(ObjectInfo info, ContentBuffer content) {
+        content.retain();
         if (objects.putIfAbsent(info.key(), new StoredObject(info, content)) != null) {
+            content.release();
             return false;
         }
-        content.retain();
         return true;
     }
 
     @Override
-    public synchronized @Nullable ObjectReader openObject(String key) {
+    public @Nullable ObjectReader openObject(String key) {
         StoredObject object = objects.get(key);
-        if (object != null) {
-            object.content().retain();
+        if (object == null) {
+            return null;
         }
-        return object;
+        try {
+            object.content().retain();
+            return object;
+        } catch (IllegalReferenceCountException _) {
+            return null; // A concurrent deletion released the last reference.
+        }
     }
 
     @Override
@@ -36,7 +48,7 @@ final class MemoryObjects implements UploadedObjects {
     }
 
     @Override
-    public synchronized @Nullable ObjectInfo deleteObject(String key) {
+    public @Nullable ObjectInfo deleteObject(String key) {
         StoredObject object = objects.remove(key);
         if (object == null) {
             return null;
