@@ -79,7 +79,8 @@ public final class ContainerOptions {
                         readBytes,
                         compactionBytes,
                         blockCacheBytes,
-                        heapBytes / 8))
+                        heapBytes / 8,
+                        heapBytes / 5))
                 .withCommit(CommitSettings.DEFAULT.withPolicy(
                         commitInterval == null ? CommitPolicy.ADAPTIVE : CommitPolicy.ofFixedInterval(commitInterval)));
     }

@@ -8,7 +8,7 @@ import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.metadata.ExtentRow;
 import io.epochstore.core.metadata.MetadataBatch;
-import io.epochstore.core.metadata.MetadataView;
+import io.epochstore.core.segment.ChangedRows;
 import io.epochstore.core.segment.LiveChunk;
 import io.epochstore.core.segment.Snapshot;
 import java.util.ArrayList;
@@ -16,15 +16,13 @@ import java.util.List;
 
 /** The row changes and journal edits that one journal record publishes. Confined to the publisher's task. */
 final class Publication implements Transaction {
-    private final VersionSet versions;
-    private final MetadataView base;
-    private final MetadataBatch rows;
+    private final DurableVersion base;
+    private final Level0Writer tables;
     private final List<JournalEdit> edits = new ArrayList<>();
 
-    Publication(VersionSet versions) {
-        this.versions = versions;
-        this.base = versions.getCurrent().metadata();
-        this.rows = base.newBatch();
+    Publication(DurableVersion base, Level0Writer tables) {
+        this.base = base;
+        this.tables = tables;
     }
 
     /** Adds consecutive checkpoints, of which the first starts at the start of the live log. */
@@ -32,20 +30,20 @@ final class Publication implements Transaction {
         List<LiveChunk> log = new ArrayList<>();
         for (UploadedCheckpoint checkpoint : checkpoints) {
             log.addAll(checkpoint.log());
-            checkpoint.extents().forEach(rows::putExtent);
-            checkpoint.packs().forEach(rows::putPack);
+            checkpoint.extents().forEach(extent -> tables.prepareBatch().putExtent(extent));
+            checkpoint.packs().forEach(pack -> tables.prepareBatch().putPack(pack));
             checkpoint.extents().stream().map(ExtentRow::chunk).distinct().forEach(this::publishIntent);
         }
         LogKey first = log.getFirst().getHeader().key();
         checkState(
                 first.equals(getLogStart()), "checkpoint starts at %s, but the live log at %s", first, getLogStart());
-        new Snapshot(base, log).writeChangedRows(rows);
+        ChangedRows.writeRows(new Snapshot(base.metadata(), log), tables);
         LogKey last = log.getLast().getHeader().key();
         edits.add(new JournalEdit.AdvanceLog(last.epoch(), last.offset() + 1, LiveChunk.sumSizeBytes(log)));
     }
 
     private LogKey getLogStart() {
-        JournalState journal = versions.getCurrent().journal();
+        JournalState journal = base.journal();
         return journal.inheritedLog().stream()
                 .flatMap(range -> range.streamKeys(journal.containerId()))
                 .findFirst()
@@ -62,7 +60,7 @@ final class Publication implements Transaction {
 
     @Override
     public MetadataBatch rows() {
-        return rows;
+        return tables.getBatch();
     }
 
     @Override

@@ -1,12 +1,12 @@
 package io.epochstore.core.checkpoint;
 
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.epoch.OneShotTimer;
 import io.epochstore.core.journal.JournalEdit;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.TableChunkDescriptor;
 import io.epochstore.core.layout.TableKey;
-import io.epochstore.core.metadata.MetadataBatch;
 import io.epochstore.core.table.MergePlan;
 import io.epochstore.core.table.TableStore;
 import io.epochstore.runtime.Futures;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The only writer of the tables. Confined to the epoch's executor; each publication runs as a task.
  *
- * <p>A publication applies the waiting checkpoints and then the waiting transactions, writes one table chunk, and
+ * <p>A publication applies the waiting checkpoints and then the waiting transactions, writes their rows, and
  * commits one journal record. Table merges are published between publications, so the tables that a publication reads
  * cannot be collected while it runs.
  */
@@ -30,6 +30,7 @@ public final class Publisher implements AutoCloseable {
     private final EpochContext context;
     private final TableStore tableStore;
     private final VersionSet versions;
+    private final MemoryBudget tableBudget;
     private final Duration maxDelay;
     private final OneShotTimer timer;
     private Batch waiting = new Batch();
@@ -51,10 +52,16 @@ public final class Publisher implements AutoCloseable {
 
     private record MergeResult(List<TableKey> inputs, List<JournalEdit> edits) {}
 
-    public Publisher(EpochContext context, TableStore tableStore, VersionSet versions, Duration maxDelay) {
+    public Publisher(
+            EpochContext context,
+            TableStore tableStore,
+            VersionSet versions,
+            MemoryBudget tableBudget,
+            Duration maxDelay) {
         this.context = context;
         this.tableStore = tableStore;
         this.versions = versions;
+        this.tableBudget = tableBudget;
         this.maxDelay = maxDelay;
         this.timer = new OneShotTimer(context.executor(), this::publishNow);
     }
@@ -143,30 +150,34 @@ public final class Publisher implements AutoCloseable {
     }
 
     private List<JournalEdit> prepareEdits(Batch batch, @Nullable MergeResult merge) {
-        var publication = new Publication(versions);
-        if (merge != null) {
-            publication.addEdits(merge.edits());
+        DurableVersion base = versions.getCurrent();
+        try (var tables = new Level0Writer(context, tableStore, tableBudget, base, this::takeTableKey)) {
+            var publication = new Publication(base, tables);
+            if (merge != null) {
+                publication.addEdits(merge.edits());
+            }
+            if (!batch.checkpoints.isEmpty()) {
+                publication.addCheckpoints(batch.checkpoints);
+            }
+            batch.transactions.forEach(transaction -> transaction.accept(publication));
+            List<TableChunkDescriptor> chunks = tables.finishChunks();
+            if (!chunks.isEmpty()) {
+                reservedTableKey = versions.allocateTableKey();
+                publication.addEdits(List.of(
+                        new JournalEdit.ReplaceTables(List.of(), chunks), new JournalEdit.AddIntent(reservedTableKey)));
+            }
+            return publication.getEdits();
         }
-        if (!batch.checkpoints.isEmpty()) {
-            publication.addCheckpoints(batch.checkpoints);
-        }
-        batch.transactions.forEach(transaction -> transaction.accept(publication));
-        if (!publication.rows().isEmpty()) {
-            publication.addEdits(flushRows(publication.rows()));
-        }
-        return publication.getEdits();
     }
 
-    private List<JournalEdit> flushRows(MetadataBatch rows) {
+    private TableKey takeTableKey() {
         TableKey key = reservedTableKey;
+        reservedTableKey = null;
         if (key == null) {
             key = versions.allocateTableKey();
             versions.commitIntents(List.of(key));
         }
-        TableChunkDescriptor chunk = tableStore.flush(rows.getChanges(), key);
-        reservedTableKey = versions.allocateTableKey();
-        return List.of(
-                new JournalEdit.ReplaceTables(List.of(), List.of(chunk)), new JournalEdit.AddIntent(reservedTableKey));
+        return key;
     }
 
     private void startMerge(MergePlan plan) {
@@ -182,10 +193,20 @@ public final class Publisher implements AutoCloseable {
                 .limit(plan.maxOutputCount())
                 .toList();
         versions.commitIntents(keys);
-        List<TableChunkDescriptor> outputs = context.runWithPinnedInputs(() -> tableStore.merge(plan, keys));
+        List<TableChunkDescriptor> outputs = mergeWithinBudget(plan, keys);
         List<JournalEdit> edits = new ArrayList<>();
         edits.add(new JournalEdit.ReplaceTables(plan.getInputKeys(), outputs));
         keys.subList(outputs.size(), keys.size()).forEach(unused -> edits.add(new JournalEdit.AbandonIntent(unused)));
         return new MergeResult(plan.getInputKeys(), edits);
+    }
+
+    private List<TableChunkDescriptor> mergeWithinBudget(MergePlan plan, List<TableKey> keys) {
+        long heapBytes = tableStore.estimateMergeHeapBytes(plan);
+        tableBudget.acquireBlocking(heapBytes, context.getScheduler());
+        try {
+            return context.runWithPinnedInputs(() -> tableStore.merge(plan, keys));
+        } finally {
+            tableBudget.release(heapBytes);
+        }
     }
 }

@@ -63,6 +63,7 @@ public final class ContainerRuntime implements ContainerFactory {
                 memoryPool.createBudget(memory.compactionBytes(), Priority.LOW),
                 new BlockCache(memory.blockCacheBytes()),
                 new RowCacheBudget(memory.rowCacheBytes()),
+                MemoryBudget.createStandalone(memory.tableWriteBytes()),
                 new DeletionPacer(environment.clock()),
                 new CommitActivity(environment.clock()));
     }

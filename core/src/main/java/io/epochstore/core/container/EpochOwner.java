@@ -78,7 +78,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         tails = new TailRegistry(context, state, confirmer, readers);
         versions = new VersionSet(context, scope.getTableStore(), state, recovered.journal(), this::onNewVersion);
         publisher = new Publisher(
-                context, scope.getTableStore(), versions, config.checkpoint().maxDelay());
+                context,
+                scope.getTableStore(),
+                versions,
+                node.tableWriteBudget(),
+                config.checkpoint().maxDelay());
         checkpointer =
                 new Checkpointer(context, config.checkpoint(), state, versions, publisher, node.recoveryBudget());
         var host = new EpochMaintenanceHost(context, versions, publisher, checkpointer, submitCommand);

@@ -10,6 +10,7 @@ package io.epochstore.core.container;
  * @param compactionBytes the inputs of compactions
  * @param blockCacheBytes table blocks, on the heap
  * @param rowCacheBytes the segment, name and writer rows that mutations have used, on the heap
+ * @param tableWriteBytes the rows and table chunks of publications and merges, on the heap
  */
 public record MemorySettings(
         long poolBytes,
@@ -18,12 +19,20 @@ public record MemorySettings(
         long readBytes,
         long compactionBytes,
         long blockCacheBytes,
-        long rowCacheBytes) {
+        long rowCacheBytes,
+        long tableWriteBytes) {
     public static final MemorySettings DEFAULT =
-            new MemorySettings(1152 << 20, 864 << 20, 128 << 20, 224 << 20, 192 << 20, 128 << 20, 64 << 20);
+            new MemorySettings(1152 << 20, 864 << 20, 128 << 20, 224 << 20, 192 << 20, 128 << 20, 64 << 20, 96 << 20);
 
     public MemorySettings withAppendBytes(long newAppendBytes) {
         return new MemorySettings(
-                poolBytes, newAppendBytes, recoveryBytes, readBytes, compactionBytes, blockCacheBytes, rowCacheBytes);
+                poolBytes,
+                newAppendBytes,
+                recoveryBytes,
+                readBytes,
+                compactionBytes,
+                blockCacheBytes,
+                rowCacheBytes,
+                tableWriteBytes);
     }
 }

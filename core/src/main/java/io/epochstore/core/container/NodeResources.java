@@ -29,5 +29,6 @@ record NodeResources(
         MemoryBudget compactionBudget,
         BlockCache blockCache,
         RowCacheBudget rowCacheBudget,
+        MemoryBudget tableWriteBudget,
         DeletionPacer deletionPacer,
         CommitActivity commitActivity) {}

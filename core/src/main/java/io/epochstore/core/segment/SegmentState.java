@@ -70,14 +70,14 @@ public final class SegmentState {
     }
 
     /** Applies this segment's part of a committed log chunk. */
-    void replay(SegmentOperations section, long commitTimeMillis) {
+    void replay(SegmentOperations section) {
         if (section.getControlOperations().isEmpty()) {
             appendBytes(section.startOffset(), section.payloadLength());
         } else {
             section.decodeOperations().forEach(this::apply);
         }
         if (section.payloadLength() > 0) {
-            lastCommitTimeMillis = commitTimeMillis;
+            lastCommitTimeMillis = section.header().commitTimeMillis();
         }
     }
 

@@ -3,7 +3,6 @@ package io.epochstore.core.segment;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Range;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.layout.Format;
@@ -11,17 +10,13 @@ import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogOperation;
 import io.epochstore.core.log.SegmentOperations;
 import io.epochstore.core.metadata.Counter;
-import io.epochstore.core.metadata.MetadataBatch;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.metadata.SegmentRow;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * The container's state at one committed log position. Immutable and thread-safe; lookups block on table reads.
@@ -71,13 +66,12 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     public Map<Long, SegmentState> loadSegments(List<Long> segmentIds) {
         Map<Long, SegmentState> segments = loadStoredSegments(segmentIds);
         for (long segmentId : segmentIds) {
-            findSections(segmentId)
-                    .forEach(section -> replaySegment(section.chunk().getHeader(), section.operations(), segments));
+            findSections(segmentId).forEach(section -> replaySegment(section.operations(), segments));
         }
         return segments;
     }
 
-    private Map<Long, SegmentState> loadStoredSegments(List<Long> segmentIds) {
+    Map<Long, SegmentState> loadStoredSegments(List<Long> segmentIds) {
         Map<Long, SegmentState> segments = new LinkedHashMap<>();
         for (Optional<SegmentRow> found : tables.getSegments(segmentIds)) {
             found.ifPresent(row -> segments.put(row.segmentId(), new SegmentState(row)));
@@ -85,14 +79,18 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         return segments;
     }
 
-    private static void replaySegment(LogHeader header, SegmentOperations section, Map<Long, SegmentState> segments) {
+    static void replaySegment(SegmentOperations section, Map<Long, SegmentState> segments) {
         List<LogOperation> controls = section.getControlOperations();
         if (!controls.isEmpty() && controls.getFirst() instanceof LogOperation.CreateSegment create) {
             segments.put(section.segmentId(), new SegmentState(create));
         }
         SegmentState segment = segments.get(section.segmentId());
-        checkState(segment != null, "%s changes the unknown segment %s", header.key(), section.segmentId());
-        segment.replay(section, header.commitTimeMillis());
+        checkState(
+                segment != null,
+                "%s changes the unknown segment %s",
+                section.header().key(),
+                section.segmentId());
+        segment.replay(section);
     }
 
     /** Returns the existing segments that have one of the distinct {@code names}. */
@@ -161,51 +159,5 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
             }
         }
         return new Counters(nextSerial, lastCommitTimeMillis);
-    }
-
-    /** Puts the segment, name, writer, pending mark, counter and suspect interval rows that the log changes into {@code batch}. */
-    public void writeChangedRows(MetadataBatch batch) {
-        Set<Long> segmentIds = new LinkedHashSet<>();
-        log.forEach(chunk -> chunk.getHeader().segments().forEach(section -> segmentIds.add(section.segmentId())));
-        Map<Long, SegmentState> segments = loadStoredSegments(List.copyOf(segmentIds));
-        Map<WriterKey, WriterRowBuilder> writers = new HashMap<>();
-        // One pass in log order: visiting the operations segment by segment would miss the processor's cache on each.
-        for (LiveChunk chunk : log) {
-            LogHeader header = chunk.getHeader();
-            header.segments().forEach(section -> replaySegment(header, section, segments));
-            header.forEachOperation(operation -> {
-                if (operation instanceof LogOperation.WriterOperation change) {
-                    writers.computeIfAbsent(change.getWriterKey(), _ -> new WriterRowBuilder())
-                            .replay(change, header.commitTimeMillis());
-                }
-            });
-            for (LogOperation operation : header.getControlOperations()) {
-                if (operation instanceof LogOperation.TruncateSegment
-                        || operation instanceof LogOperation.DeleteSegment) {
-                    batch.putPendingMark(operation.segmentId());
-                }
-            }
-        }
-        segments.values().forEach(segment -> batch.putSegment(segment.toRow()));
-        tables.forEachWriter(
-                writers.keySet(),
-                (key, row) -> batch.putWriter(requireNonNull(writers.get(key)).build(key, row)));
-        getNameChanges()
-                .forEach((name, segmentId) -> segmentId.ifPresentOrElse(
-                        id -> batch.putSegmentName(name, id), () -> batch.deleteSegmentName(name)));
-        Counters counters = loadCounters();
-        batch.putCounter(Counter.NEXT_SERIAL, counters.nextSerial());
-        batch.putCounter(Counter.LAST_COMMIT_TIME, counters.lastCommitTimeMillis());
-        writeSuspectInterval(batch);
-    }
-
-    /** Covers all early commit times with one interval, so that no table holds such a time without it. */
-    private void writeSuspectInterval(MetadataBatch batch) {
-        log.stream()
-                .map(chunk ->
-                        Range.closedOpen(chunk.getHeader().commitTimeMillis(), chunk.getEffectiveCommitTimeMillis()))
-                .filter(interval -> !interval.isEmpty())
-                .reduce(Range::span)
-                .ifPresent(interval -> batch.addSuspectInterval(interval.lowerEndpoint(), interval.upperEndpoint()));
     }
 }

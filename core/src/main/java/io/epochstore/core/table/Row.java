@@ -27,6 +27,10 @@ public final class Row {
         return requireNonNull(value, "a tombstone has no value");
     }
 
+    int getSizeBytes() {
+        return key.length + (value == null ? 0 : value.length);
+    }
+
     public boolean isTombstone() {
         return value == null;
     }

@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  * GET is four times as large as the previous one: a short scan reads one block, and a long scan makes few requests.
  */
 final class RunIterator extends AbstractIterator<Row> {
+    /** The read-ahead of all runs of one scan or merge together. */
+    static final int TOTAL_READ_AHEAD_BLOCKS = 256;
+
     private static final int READ_AHEAD_GROWTH = 4;
-    private static final int MAX_READ_AHEAD_BLOCKS = 128;
 
     private final BlockLoader loader;
     private final Scheduler scheduler;
@@ -27,6 +29,7 @@ final class RunIterator extends AbstractIterator<Row> {
     private final KeyBound start;
     private final KeyBound end;
     private final CacheMode cacheMode;
+    private final int maxReadAheadBlocks;
     private int chunkIndex;
     private int readAheadBlocks = 1;
     private @Nullable CompletableFuture<Window> nextChunkLoad;
@@ -34,14 +37,22 @@ final class RunIterator extends AbstractIterator<Row> {
     private Iterator<Block> blocks = Collections.emptyIterator();
     private Iterator<Row> rows = Collections.emptyIterator();
 
+    /** Opens one of {@code runCount} runs that are read together. */
     RunIterator(
-            BlockLoader loader, Scheduler scheduler, SortedRun run, KeyBound start, KeyBound end, CacheMode cacheMode) {
+            BlockLoader loader,
+            Scheduler scheduler,
+            SortedRun run,
+            KeyBound start,
+            KeyBound end,
+            CacheMode cacheMode,
+            int runCount) {
         this.loader = loader;
         this.scheduler = scheduler;
         this.chunks = run.findChunks(start, end);
         this.start = start;
         this.end = end;
         this.cacheMode = cacheMode;
+        maxReadAheadBlocks = Math.ceilDiv(TOTAL_READ_AHEAD_BLOCKS, Math.max(2, runCount));
         chunkIndex = -1;
         prefetchNextChunk();
     }
@@ -67,7 +78,7 @@ final class RunIterator extends AbstractIterator<Row> {
             int firstNumber = window.getEndNumber();
             BlockIndex index = window.index();
             int remainingBlocks = index.findBlock(end) + 1 - firstNumber;
-            readAheadBlocks = Math.min(readAheadBlocks * READ_AHEAD_GROWTH, MAX_READ_AHEAD_BLOCKS);
+            readAheadBlocks = Math.min(readAheadBlocks * READ_AHEAD_GROWTH, maxReadAheadBlocks);
             if (remainingBlocks <= readAheadBlocks) {
                 prefetchNextChunk();
             }

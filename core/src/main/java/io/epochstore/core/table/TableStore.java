@@ -67,6 +67,13 @@ public final class TableStore {
         return mergePolicy.isLevel0Full(chunks);
     }
 
+    /** Returns the heap that {@link #merge} needs: its read-ahead, the uploads, and two copies of the chunk being encoded. */
+    public long estimateMergeHeapBytes(MergePlan plan) {
+        long inputBytes = MergePolicy.sumSizeBytes(plan.inputs());
+        return Math.min(inputBytes, (long) RunIterator.TOTAL_READ_AHEAD_BLOCKS * settings.blockSizeBytes())
+                + Math.min(2 * inputBytes, (MAX_CONCURRENT_UPLOADS + 2L) * settings.chunkSizeBytes());
+    }
+
     /**
      * Executes {@code plan} and returns its outputs, which use a prefix of {@code outputKeys}, possibly an empty one.
      * The caller abandons the intents of the other keys.
@@ -78,8 +85,9 @@ public final class TableStore {
                 plan.maxOutputCount(),
                 outputKeys.size());
         List<Iterator<Row>> sources = new ArrayList<>();
-        for (SortedRun run : SortedRun.groupChunks(plan.inputs())) {
-            sources.add(new RunIterator(loader, scheduler, run, _ -> false, _ -> true, CacheMode.NO_FILL));
+        List<SortedRun> runs = SortedRun.groupChunks(plan.inputs());
+        for (SortedRun run : runs) {
+            sources.add(new RunIterator(loader, scheduler, run, _ -> false, _ -> true, CacheMode.NO_FILL, runs.size()));
         }
         List<SortedRun> deeperRuns = SortedRun.groupChunks(plan.deeperChunks());
         Iterator<Row> rows = Iterators.filter(

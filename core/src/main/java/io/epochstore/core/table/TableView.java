@@ -87,7 +87,8 @@ public final class TableView {
                     .filter(row -> !start.isAfter(row.getKey()))
                     .iterator());
         }
-        runs.forEach(run -> sources.add(new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL)));
+        runs.forEach(
+                run -> sources.add(new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL, runs.size())));
         return Streams.stream(new MergingIterator(sources)).filter(row -> !row.isTombstone());
     }
 

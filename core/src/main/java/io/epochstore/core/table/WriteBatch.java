@@ -10,10 +10,15 @@ import java.util.stream.Stream;
 
 /** Sorted changes that become one level-0 chunk. The last change of a key wins. Not thread-safe. */
 public final class WriteBatch {
+    /** The heap size of a row and its map entry, besides the bytes of its key and value. */
+    private static final int ROW_OVERHEAD_BYTES = 96;
+
     private final NavigableMap<byte[], Row> rows = new TreeMap<>(Row.KEY_ORDER);
+    private long heapBytes;
 
     public void put(Row row) {
-        rows.put(row.getKey(), row);
+        Row replaced = rows.put(row.getKey(), row);
+        heapBytes += row.getSizeBytes() + (replaced == null ? ROW_OVERHEAD_BYTES : -replaced.getSizeBytes());
     }
 
     public void delete(byte[] key) {
@@ -22,6 +27,10 @@ public final class WriteBatch {
 
     public int getRowCount() {
         return rows.size();
+    }
+
+    public long estimateHeapBytes() {
+        return heapBytes;
     }
 
     Optional<Row> findRow(byte[] key) {

@@ -50,7 +50,7 @@ class BackpressureTest {
         ContainerConfig config = ContainerConfig.DEFAULT
                 .withCommit(new CommitSettings(CommitPolicy.ofFixedInterval(Duration.ZERO), 1, 1, 12, 1 << 20, 100))
                 .withCheckpoint(new CheckpointSettings(25_000, 128, Duration.ofSeconds(15), 1 << 20, 4))
-                .withMemory(new MemorySettings(1 << 30, 1 << 20, 25_000, 1 << 20, 1 << 20, 1 << 20, 1 << 20));
+                .withMemory(new MemorySettings(1 << 30, 1 << 20, 25_000, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 1 << 24));
         runScenario(config, cluster -> {
             Container first = cluster.openContainer("a");
             Writer writer = cluster.createSegment(first, "truck");
@@ -71,7 +71,7 @@ class BackpressureTest {
     @ParameterizedTest
     @CsvSource({"100000000, 104000", "138700, 100000000"})
     void stalledContainerIsRefusedWhileOthersOnItsNodeProceed(long poolBytes, long appendBytes) {
-        var memory = new MemorySettings(poolBytes, appendBytes, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 1 << 20);
+        var memory = new MemorySettings(poolBytes, appendBytes, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 1 << 24);
         runScenario(ContainerConfig.DEFAULT.withMemory(memory), cluster -> {
             Container healthy = cluster.createContainer("a", 0);
             cluster.await(healthy.open(TakeoverHint.NONE));

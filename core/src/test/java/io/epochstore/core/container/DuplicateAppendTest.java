@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The lookup of a duplicate's original offset, which follows the commit of its batch. */
 class DuplicateAppendTest {
     private static final ContainerConfig NO_BLOCK_CACHE = ContainerConfig.DEFAULT.withMemory(
-            new MemorySettings(1 << 30, 1 << 24, 1 << 24, 1 << 24, 1 << 24, 0, 1 << 20));
+            new MemorySettings(1 << 30, 1 << 24, 1 << 24, 1 << 24, 1 << 24, 0, 1 << 20, 1 << 24));
 
     @Test
     void duplicateGetsItsOffsetAlthoughTheNextAppendAcknowledgesIt() {

@@ -3,11 +3,15 @@ package io.epochstore.core.container;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.table.TableSettings;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +24,14 @@ class HeapBoundsTest {
 
     /** Caches no table block, and the rows of more than {@link #WRITER_COUNT} writers, but not of twice as many. */
     private static final ContainerConfig SMALL_ROW_CACHE = ContainerConfig.DEFAULT.withMemory(
-            new MemorySettings(1 << 30, 1 << 28, 1 << 24, 1 << 24, 1 << 24, 0, 20_000));
+            new MemorySettings(1 << 30, 1 << 28, 1 << 24, 1 << 24, 1 << 24, 0, 20_000, 1 << 24));
+
+    private static final int TABLE_WRITE_BYTES = 400_000;
+    private static final int UNACKNOWLEDGED_COUNT = 200;
+    private static final ContainerConfig SMALL_TABLE_BUDGET = ContainerConfig.DEFAULT
+            .withMemory(new MemorySettings(
+                    1 << 30, 1 << 29, 1 << 24, 1 << 24, 1 << 24, 1 << 24, 1 << 24, TABLE_WRITE_BYTES))
+            .withTable(new TableSettings(1 << 10, 1 << 20, /* level0MergeThreshold= */ 1000, 1 << 20, 8));
 
     @Test
     void idleContainerEvictsRowsWhenAnotherNeedsItsShare() {
@@ -48,6 +59,65 @@ class HeapBoundsTest {
                             cluster, container, openWriters(cluster, container).getFirst()))
                     .isTrue();
         });
+    }
+
+    @Test
+    void publicationOfLargeWriterRowsWritesSmallChunksAndKeepsEveryOffset() {
+        runScenario(
+                SMALL_TABLE_BUDGET,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    List<Append> appends = createUnacknowledgedAppends(openWriters(cluster, container));
+                    List<Outcome<Long>> offsets = cluster.await(container.append(appends, () -> {}));
+                    cluster.await(container.checkpointNow());
+
+                    assertThat(cluster.findKeys("/table/"))
+                            .map(key -> cluster.getObjects().get(key))
+                            .allSatisfy(chunk -> assertThat(chunk).hasSizeLessThan(TABLE_WRITE_BYTES / 30));
+                    assertThat(cluster.await(cluster.openContainer("b").append(appends, () -> {})))
+                            .hasOnlyElementsOfType(Outcome.Success.class)
+                            .isEqualTo(offsets);
+                });
+    }
+
+    @Test
+    void largePublicationWaitsForTheBudgetButSmallOneDoesNot() {
+        runScenario(
+                SMALL_TABLE_BUDGET,
+                /* seedCount= */ 1,
+                cluster -> {
+                    List<Container> containers = IntStream.range(0, 8)
+                            .mapToObj(id -> openContainer(cluster, id))
+                            .toList();
+                    List<List<Writer>> writers = containers.stream()
+                            .map(container -> openWriters(cluster, container))
+                            .toList();
+                    cluster.injectFault(
+                            request -> request.operation() == StoreRequest.Operation.CREATE
+                                    && request.key().matches("c[0-5]/.*/table/.*"),
+                            TestCluster.TRANSIENT_FAILURE);
+                    List<CompletableFuture<Void>> checkpoints = new ArrayList<>();
+                    for (int id = 0; id <= 6; id++) {
+                        cluster.await(
+                                containers.get(id).append(createUnacknowledgedAppends(writers.get(id)), () -> {}));
+                        checkpoints.add(containers.get(id).checkpointNow());
+                        cluster.sleepMillis(10_000);
+                    }
+                    cluster.append(containers.get(7), writers.get(7).getFirst().newAppend(1, "x"));
+                    cluster.await(containers.get(7).checkpointNow());
+                    assertThat(checkpoints.get(6)).isNotDone();
+
+                    containers.getFirst().close();
+                    cluster.await(checkpoints.get(6));
+                });
+    }
+
+    private static List<Append> createUnacknowledgedAppends(List<Writer> writers) {
+        return IntStream.rangeClosed(1, UNACKNOWLEDGED_COUNT)
+                .boxed()
+                .flatMap(sequence -> writers.stream().map(writer -> writer.newAppend(sequence, "x")))
+                .toList();
     }
 
     private static Container openContainer(TestCluster cluster, int containerId) {

@@ -141,7 +141,8 @@ class LongReadTest {
                         READ_BUDGET_BYTES,
                         memory.compactionBytes(),
                         memory.blockCacheBytes(),
-                        1 << 20))
+                        1 << 20,
+                        1 << 24))
                 .withRead(new ReadSettings(100, 4200, 128));
     }
 

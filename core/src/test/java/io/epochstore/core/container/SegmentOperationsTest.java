@@ -153,7 +153,7 @@ class SegmentOperationsTest {
     void openReadContinuesAfterItsChunksAreCompactedAndCollected() {
         runScenario(
                 ContainerConfig.DEFAULT.withMemory(
-                        new MemorySettings(1 << 30, 1 << 20, 1 << 20, 1, 1 << 20, 1 << 20, 1 << 20)),
+                        new MemorySettings(1 << 30, 1 << 20, 1 << 20, 1, 1 << 20, 1 << 20, 1 << 20, 1 << 24)),
                 cluster -> {
                     Container container = cluster.openContainer("a");
                     Writer writer = cluster.createSegment(container, "truck");

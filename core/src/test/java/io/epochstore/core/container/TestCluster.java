@@ -62,7 +62,7 @@ final class TestCluster {
     static final int CONTAINER_ID = 3;
     static final StoreFault TRANSIENT_FAILURE = new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT);
     static final StoreFault REJECTION = new StoreFault.Fail(ObjectStoreException.Kind.REJECTED);
-    private static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 4, List.of("bucket"));
+    private static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 8, List.of("bucket"));
     private static final int SEED_COUNT = 5;
 
     final Simulation simulation;

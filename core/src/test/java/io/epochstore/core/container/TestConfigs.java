@@ -10,7 +10,7 @@ final class TestConfigs {
     /** Small tables, no block cache and no row cache, so that every lookup reads the store. */
     static final ContainerConfig WITHOUT_CACHES = ContainerConfig.DEFAULT
             .withTable(TableFixture.SMALL_SETTINGS)
-            .withMemory(new MemorySettings(1 << 30, 1 << 24, 1 << 24, 1 << 24, 1 << 24, 0, 1 << 20))
+            .withMemory(new MemorySettings(1 << 30, 1 << 24, 1 << 24, 1 << 24, 1 << 24, 0, 1 << 20, 1 << 24))
             .withCommit(new CommitSettings(
                     CommitPolicy.ofFixedInterval(Duration.ofMillis(10)), 1 << 20, 1 << 20, 512, 1 << 24, 0));
 

@@ -43,7 +43,8 @@ record RandomChoices(RandomGenerator random) {
                         drawMagnitude(5000, 100_000),
                         drawMagnitude(1000, 500_000),
                         drawMagnitude(10_000, 4_000_000),
-                        drawMagnitude(100, 100_000)),
+                        drawMagnitude(100, 100_000),
+                        drawMagnitude(10_000, 10_000_000)),
                 new CommitSettings(
                         new CommitPolicy(
                                 Duration.ofMillis(1), drawDuration(1, 200), Duration.ofMillis(200), 10_000, 50),
