@@ -5,7 +5,7 @@ import io.epochstore.core.epoch.OneShotTimer;
 import io.epochstore.core.read.SegmentReader;
 import org.jspecify.annotations.Nullable;
 
-/** The position of one subscriber in one segment. Mutable state of {@link TailRegistry}. */
+/** The position of one subscriber in one segment. Confined to the epoch's executor. */
 final class TailSubscription {
     enum State {
         /** Waits for a catch-up step, or runs one. */
