@@ -25,6 +25,7 @@ class SegmentReadTest extends ScriptedClusterFixture {
         try (SegmentInputStream input = client.openInputStream(SEGMENT_ID, OFFSET, Long.MAX_VALUE)) {
             nodeA.reads.take().respond(createReadResponse(OFFSET, OFFSET + 6, "abc"));
             assertThat(input.read()).isEqualTo('a');
+            assertThat(input.getOffset()).isEqualTo(OFFSET + 1);
 
             publishRoute(nodeC.createRoute(0, 2, true));
             var resumed = nodeC.reads.take();
@@ -33,6 +34,7 @@ class SegmentReadTest extends ScriptedClusterFixture {
             assertThat(resumed.request().getOffset()).isEqualTo(OFFSET + 3);
             assertThat(resumed.request().getMaxLength()).isEqualTo(3);
             assertThat(input).hasContent("bcdef");
+            assertThat(input.getOffset()).isEqualTo(OFFSET + 6);
         }
     }
 

@@ -52,7 +52,7 @@ public record ChunkExtent(long segmentId, long startOffset, int length, ChunkKey
         return startOffset + length;
     }
 
-    public int getBlockCount() {
+    int getBlockCount() {
         return Math.ceilDiv(length, BLOCK_BYTES);
     }
 

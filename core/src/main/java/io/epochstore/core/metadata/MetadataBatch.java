@@ -139,7 +139,7 @@ public final class MetadataBatch extends MetadataView {
         }
     }
 
-    public void deletePack(PackKey key) {
+    void deletePack(PackKey key) {
         changes.delete(RowCodec.encodePackKey(key));
         putPackHead(scanPacks().findFirst().map(PackRow::key).orElse(key));
     }

@@ -27,7 +27,7 @@ public record PackRow(PackKey key, int sizeBytes, long createTimeMillis, List<Li
     }
 
     /** Returns this row without {@code extents}. */
-    public PackRow withoutExtents(Collection<ExtentRow> extents) {
+    PackRow withoutExtents(Collection<ExtentRow> extents) {
         Set<LiveExtent> removed = extents.stream().map(LiveExtent::of).collect(Collectors.toSet());
         return new PackRow(
                 key,

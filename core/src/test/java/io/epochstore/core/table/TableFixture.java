@@ -6,7 +6,6 @@ import io.epochstore.core.layout.TableKey;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.RetryingObjectStore;
 import io.epochstore.runtime.Environment;
-import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.TrackingAllocator;
@@ -105,19 +104,11 @@ public final class TableFixture {
         return tables;
     }
 
-    public ContainerStore getContainerStore() {
-        return containerStore;
-    }
-
     public SimulatedObjectStore getObjectStore() {
         return objects;
     }
 
     public Map<String, byte[]> getStoredObjects() {
         return objects.getBackingStore().getObjects();
-    }
-
-    public Scheduler getScheduler() {
-        return environment.scheduler();
     }
 }

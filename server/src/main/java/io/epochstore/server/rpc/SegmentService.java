@@ -4,6 +4,7 @@ import static io.epochstore.protocol.Routing.getContainerOfSegment;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
@@ -13,6 +14,7 @@ import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.CreateSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentResponse;
+import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.FindOffsetRequest;
 import io.epochstore.protocol.v1.FindOffsetResponse;
@@ -145,46 +147,36 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void deleteSegment(DeleteSegmentRequest request, StreamObserver<DeleteSegmentResponse> responses) {
-        router.restrictToCaller()
-                .dispatchRequest(
-                        getContainerOfSegment(request.getSegmentId()),
-                        container -> container.deleteSegment(request.getSegmentId()),
-                        _ -> completeCall(responses, DeleteSegmentResponse.getDefaultInstance()),
-                        error -> completeCall(
-                                responses,
-                                DeleteSegmentResponse.newBuilder()
-                                        .setError(error)
-                                        .build()));
+        serveUnaryCall(
+                getContainerOfSegment(request.getSegmentId()),
+                container -> container.deleteSegment(request.getSegmentId()),
+                _ -> DeleteSegmentResponse.getDefaultInstance(),
+                error -> DeleteSegmentResponse.newBuilder().setError(error).build(),
+                responses);
     }
 
     @Override
     public void findOffset(FindOffsetRequest request, StreamObserver<FindOffsetResponse> responses) {
-        FindOffsetResponse.Builder response = FindOffsetResponse.newBuilder();
-        router.restrictToCaller()
-                .dispatchRequest(
-                        getContainerOfSegment(request.getSegmentId()),
-                        container -> queries.startQuery(
-                                1, () -> container.findOffset(request.getSegmentId(), request.getTimeMillis())),
-                        offset -> completeCall(
-                                responses, response.setOffset(offset).build()),
-                        error ->
-                                completeCall(responses, response.setError(error).build()));
+        serveUnaryCall(
+                getContainerOfSegment(request.getSegmentId()),
+                container -> queries.startQuery(
+                        1, () -> container.findOffset(request.getSegmentId(), request.getTimeMillis())),
+                offset -> FindOffsetResponse.newBuilder().setOffset(offset).build(),
+                error -> FindOffsetResponse.newBuilder().setError(error).build(),
+                responses);
     }
 
     @Override
     public void listSegments(ListSegmentsRequest request, StreamObserver<ListSegmentsResponse> responses) {
-        ListSegmentsResponse.Builder response = ListSegmentsResponse.newBuilder();
-        router.restrictToCaller()
-                .dispatchRequest(
-                        request.getContainerId(),
-                        container -> listPage(container, request),
-                        page -> {
-                            page.forEach(segment -> response.addSegments(toDescription(segment)));
-                            response.setHasMore(page.size() == request.getPageSize());
-                            completeCall(responses, response.build());
-                        },
-                        error ->
-                                completeCall(responses, response.setError(error).build()));
+        serveUnaryCall(
+                request.getContainerId(),
+                container -> listPage(container, request),
+                page -> ListSegmentsResponse.newBuilder()
+                        .addAllSegments(Lists.transform(page, SegmentService::toDescription))
+                        .setHasMore(page.size() == request.getPageSize())
+                        .build(),
+                error -> ListSegmentsResponse.newBuilder().setError(error).build(),
+                responses);
     }
 
     @Override
@@ -201,16 +193,29 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
             int containerId,
             Function<Container, CompletableFuture<SegmentInfo>> operation,
             StreamObserver<SegmentResponse> responses) {
-        SegmentResponse.Builder response = SegmentResponse.newBuilder();
+        serveUnaryCall(
+                containerId,
+                operation,
+                segment -> SegmentResponse.newBuilder()
+                        .setSegment(toDescription(segment))
+                        .build(),
+                error -> SegmentResponse.newBuilder().setError(error).build(),
+                responses);
+    }
+
+    /** Runs {@code operation} with the caller's scope, and sends the response for its result or its error. */
+    private <T, R> void serveUnaryCall(
+            int containerId,
+            Function<Container, CompletableFuture<T>> operation,
+            Function<T, R> toResponse,
+            Function<ErrorDetail, R> toErrorResponse,
+            StreamObserver<R> responses) {
         router.restrictToCaller()
                 .dispatchRequest(
                         containerId,
                         operation,
-                        segment -> completeCall(
-                                responses,
-                                response.setSegment(toDescription(segment)).build()),
-                        error ->
-                                completeCall(responses, response.setError(error).build()));
+                        result -> completeCall(responses, toResponse.apply(result)),
+                        error -> completeCall(responses, toErrorResponse.apply(error)));
     }
 
     private CompletableFuture<List<SegmentInfo>> listPage(Container container, ListSegmentsRequest request) {
