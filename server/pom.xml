@@ -42,7 +42,7 @@
     </dependency>
     <dependency>
       <groupId>org.apache.curator</groupId>
-      <artifactId>curator-recipes</artifactId>
+      <artifactId>curator-framework</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.zookeeper</groupId>
@@ -56,13 +56,16 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>
+    <!-- ZooKeeper's server needs these two, and leaves them to its user. -->
     <dependency>
       <groupId>io.dropwizard.metrics</groupId>
       <artifactId>metrics-core</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.xerial.snappy</groupId>
       <artifactId>snappy-java</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -79,12 +82,12 @@
     </dependency>
     <dependency>
       <groupId>io.epochstore</groupId>
-      <artifactId>epochstore-emulator</artifactId>
+      <artifactId>epochstore-simulator</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>io.epochstore</groupId>
-      <artifactId>epochstore-simulator</artifactId>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>
