@@ -15,14 +15,21 @@
       <outputDirectory/>
       <fileMode>0644</fileMode>
       <includes>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>conf/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/**</include>
         <include>protocol/src/main/protobuf/**</include>
         <include>workloads/**</include>
       </includes>
+      <excludes>
+        <exclude>examples/test</exclude>
+        <exclude>examples/*/node_modules/**</exclude>
+        <exclude>examples/*/target/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <dependencySets>

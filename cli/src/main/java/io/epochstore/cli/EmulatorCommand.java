@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -39,7 +40,7 @@ final class EmulatorCommand implements Callable<Integer> {
             description = "With TLS: holds the token that clients must send as AWS_SESSION_TOKEN.")
     private @Nullable Path tokenFile;
 
-    @Option(names = "--port", description = "Port to listen on; 0 selects a free one.")
+    @Option(names = "--port", paramLabel = "PORT", description = "Port to listen on; 0 selects a free one.")
     private int port = 9000;
 
     @ArgGroup
@@ -47,6 +48,7 @@ final class EmulatorCommand implements Callable<Integer> {
 
     @Option(
             names = "--memory-limit-mb",
+            paramLabel = "MB",
             description = "Memory for objects and uploads; by default 75%% of physical memory.")
     private @Nullable Long memoryLimitMegabytes;
 
@@ -54,16 +56,23 @@ final class EmulatorCommand implements Callable<Integer> {
      * PUTs into resident memory are about three times as fast. Off by default because it delays start-up and occupies the
      * memory; use it when the store grows by more than 1 GB/s. See journal/emulator.md.
      */
-    @Option(names = "--preallocate-mb", description = "Memory to make resident before reporting ready.")
+    @Option(
+            names = "--preallocate-mb",
+            paramLabel = "MB",
+            description = "Memory to make resident before reporting ready.")
     private long preallocatedMegabytes;
 
-    @Option(names = "--profile", description = "Latency profile: ${COMPLETION-CANDIDATES}.")
+    @Option(names = "--profile", paramLabel = "NAME", description = "Latency profile: ${COMPLETION-CANDIDATES}.")
     private LatencyProfile profile = LatencyProfile.NONE;
 
-    @Option(names = "--bucket", paramLabel = "NAME", description = "Bucket to create unless it exists. Repeatable.")
+    @Option(
+            names = "--bucket",
+            showDefaultValue = Visibility.NEVER,
+            paramLabel = "NAME",
+            description = "Bucket to create unless it exists. Repeatable.")
     private List<String> buckets = new ArrayList<>();
 
-    @Option(names = "--seed", description = "Seed of latencies and fault selection.")
+    @Option(names = "--seed", paramLabel = "N", description = "Seed of latencies and fault selection.")
     private long seed;
 
     @Option(

@@ -11,6 +11,7 @@ import io.epochstore.server.assignment.Coordinator;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -28,6 +29,7 @@ final class FormatCommand implements Runnable {
 
     @Option(
             names = "--containers",
+            showDefaultValue = Visibility.NEVER,
             required = true,
             paramLabel = "N",
             description = "The number of containers. It cannot change later.")

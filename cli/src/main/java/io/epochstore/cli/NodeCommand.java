@@ -85,7 +85,7 @@ final class NodeCommand implements Callable<Integer> {
     @Mixin
     private BucketOptions buckets;
 
-    @Option(names = "--port", description = "Port to listen on; 0 selects a free one.")
+    @Option(names = "--port", paramLabel = "PORT", description = "Port to listen on; 0 selects a free one.")
     private int port = 7400;
 
     @Option(

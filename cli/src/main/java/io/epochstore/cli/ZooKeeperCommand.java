@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -25,7 +26,7 @@ final class ZooKeeperCommand implements Callable<Integer> {
     @Mixin
     private ListenerOptions listener;
 
-    @Option(names = "--port", description = "Client port; 0 selects a free one.")
+    @Option(names = "--port", paramLabel = "PORT", description = "Client port; 0 selects a free one.")
     private int port = 2181;
 
     @Option(
@@ -37,12 +38,17 @@ final class ZooKeeperCommand implements Callable<Integer> {
 
     @Option(
             names = "--ensemble",
+            showDefaultValue = Visibility.NEVER,
             split = ",",
             paramLabel = "HOST:QUORUM_PORT:ELECTION_PORT",
             description = "All servers of the ensemble, in the same order on each.")
     private List<String> ensembleServers = new ArrayList<>();
 
-    @Option(names = "--server-id", paramLabel = "N", description = "This server's index in --ensemble, from 1.")
+    @Option(
+            names = "--server-id",
+            showDefaultValue = Visibility.NEVER,
+            paramLabel = "N",
+            description = "This server's index in --ensemble, from 1.")
     private int serverId;
 
     @Override

@@ -232,8 +232,9 @@ class CommandEndToEndTest {
     void namesUnresponsiveServer() throws IOException {
         try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
             String address = "127.0.0.1:" + socket.getLocalPort();
-            runMain(new byte[0], "cluster", "status", "--server", address, "--timeout", "200ms")
-                    .assertFailure(ExitCodes.UNAVAILABLE, address);
+            CommandResult result = runMain(new byte[0], "cluster", "status", "--server", address, "--timeout", "200ms");
+            result.assertFailure(ExitCodes.UNAVAILABLE, address);
+            assertThat(result.error()).contains("--tls-ca");
         }
     }
 

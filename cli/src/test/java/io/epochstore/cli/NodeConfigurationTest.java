@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.cli.config.SettingsLoader;
 import io.epochstore.cli.output.ExitCodes;
-import io.epochstore.server.security.Grant;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -32,7 +31,8 @@ class NodeConfigurationTest {
         List<String> settings = loadSettings(
                 "\uFEFFID: 010\r\n\r\nport: 1 # comment\r\nevent-loops: 1\r\ninsecure: true\r\nzookeeper-plaintext: true\r\ngrant:\r\n- a read x y\r\n- b WRITE\r\n",
                 Map.of("NODE_PORT", "2", "NODE_EVENT_LOOPS", "2", "NODE_INSECURE", "false", "OTHER", "x"),
-                "--port=3");
+                "--port=3",
+                "--hedge-delay=2s");
 
         assertThat(settings)
                 .contains(
@@ -42,9 +42,8 @@ class NodeConfigurationTest {
                         "insecure = false",
                         "zookeeper-plaintext = true",
                         "bind = 127.0.0.1",
-                        "grant = "
-                                + List.of(
-                                        new Grant("a", Grant.Role.READ, "x y"), new Grant("b", Grant.Role.WRITE, "")));
+                        "hedge-delay = 2000ms",
+                        "grant = [a read x y, b write]");
     }
 
     @Test

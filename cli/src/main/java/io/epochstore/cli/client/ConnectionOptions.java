@@ -2,11 +2,15 @@ package io.epochstore.cli.client;
 
 import io.epochstore.cli.config.CredentialOptions;
 import io.epochstore.cli.config.Quantities;
+import io.epochstore.cli.output.CommandFailedException;
+import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.UnavailableException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -19,10 +23,11 @@ final class ConnectionOptions {
 
     @Option(
             names = "--server",
+            showDefaultValue = Visibility.NEVER,
             split = ",",
             paramLabel = "HOST:PORT",
             defaultValue = "${env:EPOCHSTORE_SERVER:-127.0.0.1:7400}",
-            description = "Any nodes of the cluster. EPOCHSTORE_SERVER sets the default.")
+            description = "Any nodes of the cluster; by default EPOCHSTORE_SERVER, or else 127.0.0.1:7400.")
     private List<String> addresses;
 
     @Option(
@@ -37,11 +42,20 @@ final class ConnectionOptions {
     private CredentialOptions credentials;
 
     EpochstoreClient connectClient() {
-        return EpochstoreClient.connect(
-                new ClientConfig(addresses.stream().map(String::strip).toList())
-                        .setCredentials(credentials.loadCredentials())
-                        .setRequestTimeout(timeout)
-                        .setSubscriptionWindowBytes(SUBSCRIPTION_WINDOW_BYTES)
-                        .setConnectTimeout(Collections.min(List.of(timeout, MAX_CONNECT_TIMEOUT))));
+        ClientConfig config = new ClientConfig(
+                        addresses.stream().map(String::strip).toList())
+                .setCredentials(credentials.loadCredentials())
+                .setRequestTimeout(timeout)
+                .setSubscriptionWindowBytes(SUBSCRIPTION_WINDOW_BYTES)
+                .setConnectTimeout(Collections.min(List.of(timeout, MAX_CONNECT_TIMEOUT)));
+        try {
+            return EpochstoreClient.connect(config);
+        } catch (UnavailableException failure) {
+            // A TLS listener closes a plaintext connection without stating a reason.
+            throw credentials.isPlaintext()
+                    ? new CommandFailedException(
+                            ExitCodes.UNAVAILABLE, failure.getMessage() + " (a node with TLS requires --tls-ca)")
+                    : failure;
+        }
     }
 }

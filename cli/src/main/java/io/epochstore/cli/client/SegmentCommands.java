@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -162,7 +163,11 @@ public final class SegmentCommands {
     @Command(name = "truncate", description = "Discard the bytes below an offset. Irreversible.")
     void truncateSegment(
             @Mixin SegmentName name,
-            @Parameters(index = "1", paramLabel = "OFFSET", description = "The offset of the first byte to keep.")
+            @Parameters(
+                            index = "1",
+                            paramLabel = "OFFSET",
+                            showDefaultValue = Visibility.NEVER,
+                            description = "The offset of the first byte to keep.")
                     long offset,
             @Mixin ConnectionOptions connection,
             @Mixin ResultPrinter printer) {

@@ -35,6 +35,10 @@ public final class CredentialOptions {
                     "Holds a bearer token, which replaces --tls-identity. EPOCHSTORE_TOKEN_FILE sets the default.")
     private @Nullable Path tokenFile;
 
+    public boolean isPlaintext() {
+        return authorityFile == null;
+    }
+
     public ChannelCredentials loadCredentials() {
         if (authorityFile == null) {
             checkArgument(

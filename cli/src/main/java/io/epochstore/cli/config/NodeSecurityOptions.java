@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
@@ -22,6 +23,7 @@ import picocli.CommandLine.TypeConversionException;
 public final class NodeSecurityOptions {
     @Option(
             names = "--grant",
+            showDefaultValue = Visibility.NEVER,
             paramLabel = "'PRINCIPAL ROLE [PREFIX]'",
             converter = GrantConverter.class,
             description = "Gives a principal the role read, write, admin or node. Repeatable.")
@@ -29,6 +31,7 @@ public final class NodeSecurityOptions {
 
     @Option(
             names = "--token-digest",
+            showDefaultValue = Visibility.NEVER,
             paramLabel = "'PRINCIPAL SHA256'",
             converter = TokenDigestConverter.class,
             description = "Authenticates the bearer of the token with this digest. Repeatable.")

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -49,9 +50,13 @@ public final class SettingsLoader {
     public List<String> formatSettings() {
         return command.options().stream()
                 .filter(option -> !FLAG_ONLY_KEYS.contains(getKey(option)) && option.getValue() != null)
-                .map(option -> getKey(option) + " = " + option.getValue())
+                .map(option -> getKey(option) + " = " + formatValue(option.getValue()))
                 .sorted()
                 .toList();
+    }
+
+    private static String formatValue(Object value) {
+        return value instanceof Duration duration ? duration.toMillis() + "ms" : value.toString();
     }
 
     private static String getKey(OptionSpec option) {

@@ -46,4 +46,10 @@ public record Grant(String principal, Role role, String namePrefix) {
                         "'" + fields.get(1) + "' is not one of the roles read, write, admin, node"));
         return new Grant(fields.get(0), role, fields.size() == 2 ? "" : fields.get(2));
     }
+
+    /** Returns the text that {@link #parse} accepts. */
+    @Override
+    public String toString() {
+        return principal + " " + role.name().toLowerCase(Locale.ROOT) + (namePrefix.isEmpty() ? "" : " " + namePrefix);
+    }
 }

@@ -26,6 +26,12 @@ public record TokenDigest(String principal, HashCode sha256) {
                 matcher.group(1), HashCode.fromString(matcher.group(2).toLowerCase(Locale.ROOT)));
     }
 
+    /** Returns the text that {@link #parse} accepts. */
+    @Override
+    public String toString() {
+        return principal + " " + sha256;
+    }
+
     static HashCode hashToken(String token) {
         return Hashing.sha256().hashString(token, UTF_8);
     }
