@@ -30,7 +30,8 @@ public interface ObjectStore {
     CreateResult create(String key, ByteBuf content);
 
     /**
-     * Like {@link #create}, but does not block, so any thread may call it. An implementation that needs no task saves two thread switches, so a wrapper should override this method.
+     * Like {@link #create}, but does not block, so any thread may call it. An implementation that needs no task saves
+     * two thread switches, so a decorator should override this method.
      *
      * @param content borrowed until the result completes, which may happen on an I/O thread
      * @param scheduler runs any steps that block

@@ -8,7 +8,8 @@ import java.util.function.Supplier;
 /**
  * Runs actions one at a time, in submission order, so that state confined to it needs no lock.
  *
- * <p>An action must not block: executors share threads, and successive actions may run on different ones. Any thread may submit.
+ * <p>An action must not block: executors share threads, and successive actions may run on different ones. Any thread
+ * may submit.
  */
 public interface SerialExecutor extends Executor {
     /** Submits {@code action} after {@code delay}. */

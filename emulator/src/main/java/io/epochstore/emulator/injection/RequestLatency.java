@@ -21,7 +21,7 @@ public record RequestLatency(double baseNanos, double nanosPerKey, double nanosP
      * @param isCold whether the object has not been accessed recently
      * @param normalSample the value of Z
      */
-    public static RequestLatency compute(
+    static RequestLatency compute(
             LatencyProfile profile, Operation operation, long uploadBytes, boolean isCold, double normalSample) {
         if (profile == LatencyProfile.NONE) {
             return ZERO;

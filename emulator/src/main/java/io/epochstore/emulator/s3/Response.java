@@ -31,7 +31,7 @@ public record Response(int status, HttpHeaders headers, ObjectReader source, lon
                     "EEE, dd MMM uuuu HH:mm:ss 'GMT'", Locale.US)
             .withZone(ZoneOffset.UTC);
 
-    public static Response createEmpty(int status) {
+    static Response createEmpty(int status) {
         return new Response(status, new DefaultHttpHeaders(), new TextReader(""), 0, 0, 0);
     }
 

@@ -27,6 +27,8 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * The connections to one HTTP origin. Thread-safe.
  *
  * <p>Each request has a connection to itself, so callers bound the connection count by their own concurrency.
+ *
+ * <p>The AWS SDK's asynchronous client takes over five times the CPU time for a small request (journal/s3-transport.md).
  */
 public final class HttpTransport implements AutoCloseable {
     private final Connector connector;

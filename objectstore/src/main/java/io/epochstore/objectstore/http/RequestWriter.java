@@ -12,6 +12,8 @@ import java.nio.ByteBuffer;
  * Writes one request in bounded windows, between which the event loop serves its other channels. Confined to that loop.
  *
  * <p>A failed write only stops the writer. The connection then reads an early response, or the end of the stream.
+ *
+ * <p>Netty's {@code ChunkedStream} copies the body, which costs 0.36 CPU-seconds for each GB (journal/s3-transport.md).
  */
 final class RequestWriter {
     private static final int WINDOW_BYTES = 2 * 1024 * 1024;

@@ -87,7 +87,7 @@ public final class TlsIdentity {
     }
 
     /** Returns the name under which other processes know this one. */
-    public String getPrincipal() {
+    String getPrincipal() {
         return principal;
     }
 
