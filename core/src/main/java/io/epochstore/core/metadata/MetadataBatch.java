@@ -35,11 +35,9 @@ public final class MetadataBatch extends MetadataView {
         changes.put(RowCodec.encodeNumber(Table.COUNTERS.encodeKey(counter.getCode()), value));
     }
 
-    /** Records that commit times from {@code startMillis} on may be early. An interval that is already open covers them. */
+    /** Records that commit times from {@code startMillis} on may be early. This can lower the start of an open interval. */
     public void openSuspectInterval(long startMillis) {
-        if (!hasOpenSuspectInterval()) {
-            changes.put(RowCodec.encodeNumber(encodeSuspectIntervalKey(OPEN_END_MILLIS), startMillis));
-        }
+        addSuspectInterval(startMillis, OPEN_END_MILLIS);
     }
 
     /** Records that all commits of the open suspect interval really happened at or before {@code endMillis}. */

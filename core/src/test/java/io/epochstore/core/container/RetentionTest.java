@@ -211,6 +211,31 @@ class RetentionTest {
     }
 
     @Test
+    void intervalThatAnOwnerOpenedWithoutCommittingCoversTheCommitsOfItsSuccessor() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = createSegment(cluster, first, new RetentionPolicy(300_000, 0));
+            cluster.sleepMillis(600_000);
+            cluster.setNodeClockSkew(Duration.ofDays(1));
+            cluster.injectFault(request -> request.key().contains("/log/"), TestCluster.TRANSIENT_FAILURE);
+            var _ = cluster.startAppend(first, writer.newAppend(1, "data"));
+            cluster.sleepMillis(2000);
+            first.close();
+            cluster.sleepMillis(2000);
+            cluster.clearFaults();
+            cluster.setNodeClockSkew(Duration.ZERO);
+            cluster.store.setClockSkew(Duration.ofDays(-1));
+
+            Container second = cluster.openContainer("b");
+            long appendMillis = cluster.simulation.getTimeMillis();
+            cluster.append(second, writer.newAppend(1, "data"));
+            cluster.store.setClockSkew(Duration.ZERO);
+
+            assertAgesFrom(appendMillis, cluster, second, writer);
+        });
+    }
+
+    @Test
     void lateTakeoverKeepsTheCommitTimesOfTheInheritedLog() {
         runScenario(cluster -> {
             Container first = cluster.openContainer("a");
