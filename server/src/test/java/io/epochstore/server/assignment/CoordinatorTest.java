@@ -1,6 +1,7 @@
 package io.epochstore.server.assignment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import io.epochstore.core.layout.RetentionPause;
@@ -16,6 +17,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Random;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.KeeperException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +67,21 @@ class CoordinatorTest {
             Assignment assignment = current.readFreshView().join().assignment();
             assertThat(assignment.getController()).isOne();
             assertThat(assignment.getRetentionPaused()).isTrue();
+        }
+    }
+
+    @Test
+    void failedSyncIsReported() throws Exception {
+        try (CuratorFramework curator = CuratorFrameworkFactory.newClient(
+                zooKeeper.getAddress().toString(), 6_000, 100, new RetryNTimes(0, 0))) {
+            var znodes = new ClusterZnodes(curator, "cluster", createMember(0), () -> {});
+            curator.start();
+            curator.blockUntilConnected();
+            znodes.syncWithLeader();
+
+            zooKeeper.close();
+
+            assertThatThrownBy(znodes::syncWithLeader).isInstanceOf(KeeperException.class);
         }
     }
 
