@@ -10,6 +10,9 @@ import java.util.Map;
 
 /** Derives each member's {@link Uptime} from successive assignments. Not thread-safe. */
 final class RestartHistory {
+    /** See journal/handoff-latency.md. */
+    private static final Duration STARTUP_PERIOD = Duration.ofSeconds(5);
+
     private static final Duration WARMUP_PERIOD = Duration.ofSeconds(30);
 
     /** The longest rolling restart for which the nodes that it has passed are known. */
@@ -45,7 +48,10 @@ final class RestartHistory {
 
     Uptime getUptime(long member, long nowNanos) {
         Admission admission = admissions.get(member);
-        if (admission == null || nowNanos - admission.timeNanos() < WARMUP_PERIOD.toNanos()) {
+        if (admission == null || nowNanos - admission.timeNanos() < STARTUP_PERIOD.toNanos()) {
+            return Uptime.STARTING;
+        }
+        if (nowNanos - admission.timeNanos() < WARMUP_PERIOD.toNanos()) {
             return Uptime.COLD;
         }
         return drainNanosByNodeId.containsKey(admission.nodeId()) ? Uptime.RESTARTED : Uptime.WARM;

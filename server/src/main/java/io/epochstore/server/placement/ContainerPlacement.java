@@ -18,11 +18,11 @@ public record ContainerPlacement(int containerId, long owner, long target, doubl
     }
 
     /** Returns the member that owns the container once its handoff, if any, completes. */
-    public long getEventualOwner() {
+    long getEventualOwner() {
         return isMoving() ? target : owner;
     }
 
-    public boolean isMoving() {
+    boolean isMoving() {
         return target != NO_MEMBER;
     }
 

@@ -16,19 +16,29 @@ final class MemberLoad {
 
     private final long member;
     private final boolean congested;
+    private final Uptime uptime;
     private final NavigableSet<ContainerPlacement> containers = new TreeSet<>(BY_DESCENDING_CONTAINER_LOAD);
     private double load;
     private double penalty;
     private int incomingHandoffCount;
     private int outgoingHandoffCount;
 
-    MemberLoad(long member, boolean congested) {
+    MemberLoad(long member, boolean congested, Uptime uptime) {
         this.member = member;
         this.congested = congested;
+        this.uptime = uptime;
     }
 
     boolean isCongested() {
         return congested;
+    }
+
+    Uptime getUptime() {
+        return uptime;
+    }
+
+    boolean isStarting() {
+        return uptime == Uptime.STARTING;
     }
 
     long getMember() {

@@ -23,10 +23,12 @@ public final class Placement {
     /** A share of the mean load. Small, so that containers do not converge on the few members that are not congested. */
     private static final double CONGESTION_PENALTY_RATIO = 0.25;
 
+    /** A drain waits for a starting member only if no other has less than this share of the mean load. */
+    private static final double STARTUP_PENALTY_RATIO = 0.5;
+
     private final List<ContainerPlacement> containers = new ArrayList<>();
     private final Map<Long, Availability> liveMembers;
     private final Map<Long, MemberLoad> destinations = new TreeMap<>();
-    private final LongFunction<MemberHistory> histories;
     private final double meanLoad;
 
     private Placement(
@@ -34,12 +36,16 @@ public final class Placement {
             Map<Long, Availability> liveMembers,
             LongFunction<MemberHistory> histories) {
         this.liveMembers = liveMembers;
-        this.histories = histories;
         boolean onlyDegraded = !liveMembers.containsValue(Availability.ACCEPTING)
                 && !liveMembers.containsValue(Availability.CONGESTED);
         liveMembers.forEach((member, availability) -> {
             if (availability != Availability.DRAINING && (onlyDegraded || availability != Availability.DEGRADED)) {
-                destinations.put(member, new MemberLoad(member, availability == Availability.CONGESTED));
+                destinations.put(
+                        member,
+                        new MemberLoad(
+                                member,
+                                availability == Availability.CONGESTED,
+                                histories.apply(member).uptime()));
             }
         });
         this.meanLoad = current.stream().mapToDouble(ContainerPlacement::load).sum() / Math.max(1, destinations.size());
@@ -100,9 +106,12 @@ public final class Placement {
     }
 
     private void drainMembers() {
+        destinations.values().stream()
+                .filter(MemberLoad::isStarting)
+                .forEach(member -> member.addPenalty(STARTUP_PENALTY_RATIO * meanLoad));
         for (ContainerPlacement container : selectByDescendingLoad(this::awaitsDrain)) {
             MemberLoad destination = selectDestination(container);
-            if (destination.getHandoffCapacity() == 0) {
+            if (destination.isStarting() || destination.getHandoffCapacity() == 0) {
                 return;
             }
             addToMember(container.withTarget(destination.getMember()), destination);
@@ -119,11 +128,9 @@ public final class Placement {
         if (container.load() <= meanLoad) {
             return Collections.min(destinations.values(), byLoad);
         }
-        Comparator<MemberLoad> byUptime = Comparator.comparing(
-                member -> histories.apply(member.getMember()).uptime());
         return destinations.values().stream()
                 .filter(member -> !member.isCongested() && member.getMaxContainerLoad() <= meanLoad)
-                .min(byUptime.thenComparing(byLoad))
+                .min(Comparator.comparing(MemberLoad::getUptime).thenComparing(byLoad))
                 .orElseGet(() -> Collections.min(destinations.values(), byLoad));
     }
 
@@ -132,7 +139,13 @@ public final class Placement {
     }
 
     private void balanceLoad() {
-        for (ContainerPlacement moved : new LoadBalancer(destinations.values()).planHandoffs()) {
+        List<MemberLoad> started = destinations.values().stream()
+                .filter(member -> !member.isStarting())
+                .toList();
+        if (started.stream().allMatch(MemberLoad::isCongested)) {
+            return;
+        }
+        for (ContainerPlacement moved : new LoadBalancer(started).planHandoffs()) {
             containers.set(moved.containerId(), moved);
         }
     }

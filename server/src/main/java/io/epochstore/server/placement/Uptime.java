@@ -6,5 +6,7 @@ public enum Uptime {
     RESTARTED,
     WARM,
     /** Started so recently that its JVM still compiles, and its memory is not yet resident. */
-    COLD
+    COLD,
+    /** Its compiler threads still compete for all its cores, so placement starts no handoff to it. */
+    STARTING
 }

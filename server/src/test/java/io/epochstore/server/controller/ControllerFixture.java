@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 /** A controller, member 1, with two further members on simulated time. Tests change the fields to inject faults. */
 abstract class ControllerFixture {
     static final int CONTAINER_COUNT = 12;
+    static final int STARTUP_SECONDS = 5;
 
     Controller controller = new Controller(1);
     final Map<Long, Member> registrations = new HashMap<>();

@@ -87,7 +87,7 @@ class ControllerTest extends ControllerFixture {
     void slowHandoffPausesBalancing() {
         targetState = HostedContainer.State.STATE_UNSPECIFIED;
         registerMember(4, "node-4");
-        runForSeconds(4);
+        runForSeconds(STARTUP_SECONDS + 4);
         targetState = HostedContainer.State.SERVING;
 
         runForSeconds(7);
@@ -125,6 +125,47 @@ class ControllerTest extends ControllerFixture {
         runStep();
 
         assertThat(assignment.getContainersList()).allMatch(entry -> entry.getTarget() == 0 && entry.getEpoch() == 1);
+    }
+
+    @Test
+    void startingMemberReceivesNoHandoffAndDrainWaitsForIt() {
+        registerMember(4, "node-4");
+        startDrainOfMemberTwo();
+
+        runForSeconds(STARTUP_SECONDS);
+        assertThat(countContainers(2)).isEqualTo(4);
+        assertThat(countContainers(4)).isZero();
+        runForSeconds(1);
+        assertThat(countContainers(2)).isZero();
+        assertThat(countContainers(4)).isEqualTo(4);
+    }
+
+    @Test
+    void startingMemberReceivesFailover() {
+        registerMember(4, "node-4");
+        failures.put(2L, PeerHealth.Missing.REFUSED);
+        runStep();
+
+        assertThat(countContainers(4)).isEqualTo(4);
+    }
+
+    @Test
+    void continualJoinsBlockNeitherDrainNorBalancing() {
+        registerMember(4, "node-4");
+        startDrainOfMemberTwo();
+        for (long member = 5; member < 15; member++) {
+            registerMember(member, "node-" + member);
+            runForSeconds(1);
+        }
+
+        assertThat(countContainers(2)).isZero();
+        assertThat(countContainers(1) + countContainers(3)).isLessThan(8);
+    }
+
+    private void startDrainOfMemberTwo() {
+        Assignment.Builder next = assignment.toBuilder();
+        next.getMembersBuilder(1).setDraining(true);
+        assignment = next.build();
     }
 
     private void moveAllContainers(long target) {

@@ -120,6 +120,6 @@ class MembershipPolicyTest extends ControllerFixture {
         failures.put(oldIncarnation, PeerHealth.Missing.REFUSED);
         runForSeconds(1);
         registerMember(newIncarnation, nodeId);
-        runForSeconds(1);
+        runForSeconds(STARTUP_SECONDS + 1);
     }
 }

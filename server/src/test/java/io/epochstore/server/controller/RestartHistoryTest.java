@@ -2,6 +2,7 @@ package io.epochstore.server.controller;
 
 import static io.epochstore.server.placement.Uptime.COLD;
 import static io.epochstore.server.placement.Uptime.RESTARTED;
+import static io.epochstore.server.placement.Uptime.STARTING;
 import static io.epochstore.server.placement.Uptime.WARM;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +26,7 @@ class RestartHistoryTest {
                 List.of(unchanged, createEntry(4, "drained", false), createEntry(5, "crashed", false)),
                 SECONDS.toNanos(5));
 
+        assertThat(getUptimes(9)).containsExactly(WARM, STARTING, STARTING);
         assertThat(getUptimes(34)).containsExactly(WARM, COLD, COLD);
         assertThat(getUptimes(35)).containsExactly(WARM, RESTARTED, WARM);
     }
