@@ -87,7 +87,7 @@ public final class ClusterAgent implements AutoCloseable {
     public void close() {
         CompletableFuture<Void> stopped = CompletableFuture.runAsync(
                 () -> {
-                    detector.setMonitoredPeers(List.of());
+                    detector.setMonitoredPeers(List.of(), 0);
                     executor.shutdownNow();
                 },
                 executor);
@@ -124,7 +124,8 @@ public final class ClusterAgent implements AutoCloseable {
     private void evaluateCluster() {
         boolean mayWrite = !writeInProgress && !coordinator.isStale();
         ClusterView view = coordinator.getView();
-        detector.setMonitoredPeers(Election.selectMonitoredPeers(view, self));
+        detector.setMonitoredPeers(
+                Election.selectMonitoredPeers(view, self), Election.getMaxNewPeersPerTick(view, self));
         boolean controls = shouldControl(view);
         boolean observes = controls || Election.isControllerOrStandby(view, self);
         coordinator.setRegistrationsWatched(observes || !Election.isSuccessor(view, self));

@@ -4,9 +4,12 @@ import com.google.common.math.LongMath;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.heartbeat.FailureDetector;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.math.RoundingMode;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
@@ -17,6 +20,12 @@ import java.util.stream.LongStream;
 final class Election {
     /** Members besides the controller that monitor everyone, so that they can act as soon as they succeed it. */
     private static final int STANDBY_COUNT = 2;
+
+    /** A controller that connected to hundreds of peers at once would miss its own heartbeats. */
+    private static final int CONTROLLER_NEW_PEERS_PER_TICK = 64;
+
+    /** A member becomes a standby during a failover, which its connections must not slow, and needs them only later. */
+    private static final int STANDBY_NEW_PEERS_PER_TICK = 16;
 
     private Election() {}
 
@@ -29,7 +38,7 @@ final class Election {
         return streamSuccessors(view).anyMatch(member -> member == self);
     }
 
-    /** Returns the peers that {@code self} monitors: all of them for the controller and standbys, else the controller. */
+    /** Returns the peers that {@code self} monitors: the controller first, then all others if it controls or stands by. */
     static List<Member> selectMonitoredPeers(ClusterView view, long self) {
         long controller = view.assignment().getController();
         boolean monitorsAll = isControllerOrStandby(view, self);
@@ -37,7 +46,12 @@ final class Election {
                 .map(MemberEntry::getMember)
                 .filter(member ->
                         member.getIncarnation() != self && (monitorsAll || member.getIncarnation() == controller))
+                .sorted(Comparator.comparing(member -> member.getIncarnation() != controller))
                 .toList();
+    }
+
+    static int getMaxNewPeersPerTick(ClusterView view, long self) {
+        return self == view.assignment().getController() ? CONTROLLER_NEW_PEERS_PER_TICK : STANDBY_NEW_PEERS_PER_TICK;
     }
 
     /**
@@ -46,13 +60,19 @@ final class Election {
      * @param silenceConfirmed whether a silence suffices while the controller still has a session
      */
     static boolean mayClaim(ClusterView view, long self, PeerHealth controllerHealth, boolean silenceConfirmed) {
-        long controller = view.assignment().getController();
-        if (controllerHealth.equals(PeerHealth.Missing.SILENT)) {
-            // A member that the controller cannot hear either is probably the partitioned side.
-            return (silenceConfirmed && isSuccessor(view, self))
-                    || (view.hasRegistrations() && !view.registrations().containsKey(controller));
+        Optional<Member> controller = view.findMember(view.assignment().getController());
+        if (controller.isEmpty() || !controllerHealth.isFailed()) {
+            return controller.isEmpty();
         }
-        return controllerHealth.isFailed() || view.findMember(controller).isEmpty();
+        if (view.hasRegistrations()
+                && !view.registrations().containsKey(controller.get().getIncarnation())) {
+            return true;
+        }
+        // A member that the controller cannot hear either is probably the faulty side. If it claimed, the two would
+        // replace each other in turn.
+        return controllerHealth.equals(PeerHealth.Missing.SILENT)
+                ? isSuccessor(view, self) && silenceConfirmed
+                : isSuccessor(view, self) || hasRestarted(view, controller.get());
     }
 
     /** Returns how long {@code self} waits for the members that precede it to claim. Each tick doubles the claimants. */
@@ -61,7 +81,17 @@ final class Election {
                 .takeWhile(member -> member != self)
                 .filter(member -> !peers.apply(member).isFailed())
                 .count();
-        return LongMath.log2(predecessorCount + 1, RoundingMode.CEILING);
+        // A member that monitors only the controller cannot tell that member's silence from its own isolation. The
+        // delay lets a healthy controller fail it over first.
+        boolean mayBeIsolated = !isControllerOrStandby(view, self)
+                && peers.apply(view.assignment().getController()).equals(PeerHealth.Missing.SILENT);
+        long isolationDelayTicks = mayBeIsolated ? FailureDetector.SILENCE_TICKS : 0;
+        return isolationDelayTicks + LongMath.log2(predecessorCount + 1, RoundingMode.CEILING);
+    }
+
+    private static boolean hasRestarted(ClusterView view, Member member) {
+        return view.registrations().values().stream()
+                .anyMatch(other -> other.getNodeId().equals(member.getNodeId()) && !other.equals(member));
     }
 
     private static LongStream streamSuccessors(ClusterView view) {

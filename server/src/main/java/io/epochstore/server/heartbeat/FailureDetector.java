@@ -24,12 +24,6 @@ import java.util.concurrent.Executor;
 public final class FailureDetector {
     public static final int SILENCE_TICKS = 10;
 
-    /**
-     * A new standby that connected to hundreds of peers at once would miss its own heartbeats. Its failover would make
-     * the next member a standby, and so on.
-     */
-    static final int MAX_NEW_PEERS_PER_TICK = 64;
-
     /** Extra time for the first heartbeat, which includes connection setup and class loading. */
     private static final int STARTUP_TICKS = 15;
 
@@ -59,11 +53,11 @@ public final class FailureDetector {
         return monitor == null ? PeerHealth.Missing.UNKNOWN : monitor.health;
     }
 
-    /** Monitors only {@code peers}. New ones beyond {@link #MAX_NEW_PEERS_PER_TICK} wait for a call in a later tick. */
-    public void setMonitoredPeers(List<Member> peers) {
+    /** Monitors only {@code peers}. New ones beyond {@code maxNewPeersPerTick} wait for a call in a later tick. */
+    public void setMonitoredPeers(List<Member> peers, int maxNewPeersPerTick) {
         Set<Long> obsolete = new HashSet<>(monitors.keySet());
         for (Member peer : peers) {
-            if (!obsolete.remove(peer.getIncarnation()) && newPeerCountInTick < MAX_NEW_PEERS_PER_TICK) {
+            if (!obsolete.remove(peer.getIncarnation()) && newPeerCountInTick < maxNewPeersPerTick) {
                 newPeerCountInTick++;
                 var monitor = new PeerMonitor(peer);
                 monitors.put(peer.getIncarnation(), monitor);

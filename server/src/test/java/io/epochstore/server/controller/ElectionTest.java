@@ -3,8 +3,14 @@ package io.epochstore.server.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.server.heartbeat.FailureDetector;
+import io.epochstore.server.heartbeat.HeartbeatTransport;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ElectionTest extends ControllerFixture {
@@ -62,6 +68,61 @@ class ElectionTest extends ControllerFixture {
 
         assertThat(Election.mayClaim(createView(), 2, PeerHealth.Missing.SILENT, true))
                 .isFalse();
+    }
+
+    @Test
+    void memberThatMonitorsOnlyControllerWaitsLongerThanItsOwnFailoverTakes() {
+        registerMember(4, "node-4");
+        runStep();
+
+        failures.put(1L, PeerHealth.Missing.SILENT);
+        assertThat(Election.getClaimDelayTicks(createView(), 2, this::getHealth))
+                .isZero();
+        assertThat(Election.getClaimDelayTicks(createView(), 4, this::getHealth))
+                .isGreaterThan(FailureDetector.SILENCE_TICKS);
+
+        failures.put(1L, PeerHealth.Missing.REFUSED);
+        assertThat(Election.getClaimDelayTicks(createView(), 4, this::getHealth))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void failedMemberWhoseConnectionsAreRefusedReplacesOnlyControllerThatHasExited() {
+        failures.put(2L, PeerHealth.Missing.REFUSED);
+        runStep();
+        controller = new Controller(2);
+        failures.clear();
+        failures.put(1L, PeerHealth.Missing.REFUSED);
+        assertThat(mayClaimWithinSeconds(60)).isFalse();
+
+        registerMember(4, "node-1");
+        assertThat(mayClaimWithinSeconds(0)).isTrue();
+
+        registrations.keySet().removeAll(Set.of(1L, 4L));
+        assertThat(mayClaimWithinSeconds(0)).isTrue();
+    }
+
+    @Test
+    void newStandbyConnectsToControllerFirstAndToFewerPeersThanController() {
+        LongStream.rangeClosed(4, 200).forEach(member -> registerMember(member, "node-" + member));
+        runStep();
+        assignment = assignment.toBuilder().setController(200).build();
+
+        assertThat(listConnectionsOfFirstTick(1)).hasSize(16).startsWith(200L);
+        assertThat(listConnectionsOfFirstTick(200)).hasSize(64);
+    }
+
+    private List<Long> listConnectionsOfFirstTick(long self) {
+        List<Long> peers = new ArrayList<>();
+        HeartbeatTransport transport = (peer, _, _) -> {
+            peers.add(peer.getIncarnation());
+            return () -> {};
+        };
+        new FailureDetector(transport, Runnable::run, () -> {})
+                .setMonitoredPeers(
+                        Election.selectMonitoredPeers(createView(), self),
+                        Election.getMaxNewPeersPerTick(createView(), self));
+        return peers;
     }
 
     private boolean mayClaimWithinSeconds(int seconds) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
     private static final long PEER = 7;
+    private static final int MAX_NEW_PEERS_PER_TICK = 64;
 
     private final List<OpenStream> streams = new ArrayList<>();
     private final AtomicInteger changeCount = new AtomicInteger();
@@ -31,7 +32,7 @@ class FailureDetectorTest {
     @BeforeEach
     void receiveFirstHeartbeat() {
         detector.setMonitoredPeers(
-                List.of(Member.newBuilder().setIncarnation(PEER).build()));
+                List.of(Member.newBuilder().setIncarnation(PEER).build()), MAX_NEW_PEERS_PER_TICK);
         sendHeartbeat(PEER, 0);
     }
 
@@ -96,13 +97,13 @@ class FailureDetectorTest {
 
     @Test
     void connectionsToManyNewPeersAreSpreadOverTicks() {
-        int limit = FailureDetector.MAX_NEW_PEERS_PER_TICK;
+        int limit = MAX_NEW_PEERS_PER_TICK;
         List<Member> peers = IntStream.rangeClosed(1, 3 * limit)
                 .mapToObj(incarnation ->
                         Member.newBuilder().setIncarnation(incarnation).build())
                 .toList();
         for (int tick = 1; tick <= 3; tick++) {
-            detector.setMonitoredPeers(peers);
+            detector.setMonitoredPeers(peers, limit);
             assertThat(streams).hasSize(tick * limit);
             detector.onTick();
         }
@@ -111,10 +112,12 @@ class FailureDetectorTest {
     @Test
     void partitionedObserverSuspectsAllPeersInOneTick() {
         detector.onTick();
-        detector.setMonitoredPeers(Stream.of(PEER, PEER + 1)
-                .map(incarnation ->
-                        Member.newBuilder().setIncarnation(incarnation).build())
-                .toList());
+        detector.setMonitoredPeers(
+                Stream.of(PEER, PEER + 1)
+                        .map(incarnation ->
+                                Member.newBuilder().setIncarnation(incarnation).build())
+                        .toList(),
+                MAX_NEW_PEERS_PER_TICK);
         sendHeartbeat(PEER + 1, 0);
 
         IntStream.range(1, FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
