@@ -6,7 +6,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.segment.MemoryAccount;
+import io.epochstore.core.commit.Charges;
 import io.epochstore.core.segment.Rejections;
 import io.epochstore.core.segment.SegmentState;
 import io.epochstore.core.segment.WriterState;
@@ -63,7 +63,7 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
             }
         }
         Rejections.checkAtMost("batch payload size", validPayloadBytes, Limits.MAX_BATCH_BYTES);
-        return MemoryAccount.computeBatchCharge(Math.max(1, appends.size()), payloadBytes);
+        return Charges.computeForAppends(appends.size(), payloadBytes);
     }
 
     /** Returns the total size of the payloads, once the command is admitted. */

@@ -2,7 +2,7 @@ package io.epochstore.core.command;
 
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
-import io.epochstore.core.segment.MemoryAccount;
+import io.epochstore.core.commit.Charges;
 import io.epochstore.core.segment.Rejections;
 import java.util.OptionalLong;
 
@@ -24,7 +24,7 @@ public final class CreateCommand extends Command<SegmentInfo> {
     protected long validate() {
         Rejections.checkName(name);
         Rejections.checkAccess(name, getScope());
-        return MemoryAccount.NAMED_OPERATION_BYTES;
+        return Charges.CALL_BYTES;
     }
 
     @Override

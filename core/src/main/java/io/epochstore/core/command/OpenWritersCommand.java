@@ -5,7 +5,7 @@ import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterOpening;
-import io.epochstore.core.segment.MemoryAccount;
+import io.epochstore.core.commit.Charges;
 import io.epochstore.core.segment.Rejections;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class OpenWritersCommand extends Command<List<Outcome<OpenedWriter>
     @Override
     protected long validate() {
         Rejections.checkAtMost("batch item count", openings.size(), Limits.MAX_BATCH_ITEMS);
-        return (long) Math.max(1, openings.size()) * MemoryAccount.OPERATION_BYTES;
+        return Charges.computeForOpenings(openings.size());
     }
 
     @Override

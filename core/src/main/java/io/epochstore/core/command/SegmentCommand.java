@@ -2,9 +2,9 @@ package io.epochstore.core.command;
 
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.commit.Charges;
 import io.epochstore.core.log.LogOperation;
 import io.epochstore.core.metadata.SegmentRow;
-import io.epochstore.core.segment.MemoryAccount;
 import io.epochstore.core.segment.Rejections;
 import io.epochstore.core.segment.SegmentState;
 import java.util.Optional;
@@ -79,7 +79,7 @@ public final class SegmentCommand extends Command<SegmentInfo> {
 
     @Override
     protected long validate() {
-        return MemoryAccount.NAMED_OPERATION_BYTES;
+        return Charges.CALL_BYTES;
     }
 
     @Override

@@ -12,7 +12,6 @@ import io.epochstore.core.command.CachedRows.NameBinding;
 import io.epochstore.core.commit.GroupCommit;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.log.LogOperation;
-import io.epochstore.core.segment.MemoryAccount;
 import io.epochstore.core.segment.Rejections;
 import io.epochstore.core.segment.SegmentState;
 import io.epochstore.core.segment.Snapshot;
@@ -92,7 +91,7 @@ final class StateMachine {
         var create = new LogOperation.CreateSegment(segmentId, name, retention, creationToken);
         entry.setValue(new NameBinding(segmentId, creationToken));
         rows.putSegment(new SegmentState(create), commandSerial);
-        log.addOperation(create, MemoryAccount.NAMED_OPERATION_BYTES);
+        log.addOperation(create);
         return segmentId;
     }
 
@@ -102,7 +101,7 @@ final class StateMachine {
             rows.removeName(segment.getName(), commandSerial);
             nameVersions.recordDeletion(segment.getName(), log.getOpenSlot());
         }
-        log.addOperation(operation, MemoryAccount.NAMED_OPERATION_BYTES);
+        log.addOperation(operation);
     }
 
     /** Succeeds on a sealed segment too, so that a restarted client can learn which of its appends were applied. */
@@ -123,7 +122,7 @@ final class StateMachine {
                 segment.getId(), key.writerId(), nextSerial++, writer.getLastSequence(), openToken);
         writer.applyOpen(open);
         entry.setValue(writer);
-        log.addOperation(open, MemoryAccount.OPERATION_BYTES);
+        log.addOperation(open);
         return new OpenedWriter(open.generation(), open.lastSequence());
     }
 

@@ -121,18 +121,19 @@ public final class GroupCommit implements LogWriter.Listener {
         commitClock.advanceTo(timeMillis);
     }
 
-    public void addOperation(LogOperation operation, int chargeBytes) {
+    public void addOperation(LogOperation operation) {
         openBatch.add(operation);
-        chargeOperation(chargeBytes);
+        chargeOperation(operation);
     }
 
     public void addAppend(LogOperation.AppendData append, ByteBuf payloads, int payloadIndex) {
         openBatch.addAppend(append, payloads, payloadIndex);
         open.payloadBytes += append.length();
-        chargeOperation(append.length() + MemoryAccount.OPERATION_BYTES);
+        chargeOperation(append);
     }
 
-    private void chargeOperation(int bytes) {
+    private void chargeOperation(LogOperation operation) {
+        int bytes = Charges.computeForOperation(operation);
         open.requests.getLast().transferCharge(bytes);
         open.chargedBytes += bytes;
     }
@@ -229,8 +230,7 @@ public final class GroupCommit implements LogWriter.Listener {
         Group group = inFlight.removeFirst();
         long latencyNanos = context.environment().clock().nanoTime() - group.writeNanos;
         pacer.recordLatency(latencyNanos);
-        long requestBytes = (long) content.header().getAppendCount()
-                * (MemoryAccount.OPERATION_BYTES - MemoryAccount.COMMITTED_APPEND_BYTES);
+        long requestBytes = (long) content.header().getAppendCount() * Charges.UNCOMMITTED_APPEND_BYTES;
         var chunk = new LiveChunk(content, group.chargedBytes - requestBytes, commitClock.readStoreTimeMillis());
         committedOffset = writer.getCommittedOffset();
         state.appendChunk(chunk);

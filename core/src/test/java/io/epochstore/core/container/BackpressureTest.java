@@ -111,12 +111,12 @@ class BackpressureTest {
             Writer writer = cluster.createSegment(container, "truck");
             cluster.await(container.checkpointNow());
             CompletableFuture<Void> release = cluster.holdCreates("a", "/log/");
-            List<CompletableFuture<Long>> results = LongStream.rangeClosed(1, 64)
+            List<CompletableFuture<Long>> results = LongStream.rangeClosed(1, 22)
                     .mapToObj(sequence -> cluster.startAppend(container, writer.newAppend(sequence, "x")))
                     .toList();
-            cluster.assertFailure(ErrorCode.OVERLOADED, results.get(63));
+            cluster.assertFailure(ErrorCode.OVERLOADED, results.get(21));
             release.complete(null);
-            assertThat(cluster.await(results.get(62))).isEqualTo(62);
+            assertThat(cluster.await(results.get(20))).isEqualTo(20);
         });
     }
 

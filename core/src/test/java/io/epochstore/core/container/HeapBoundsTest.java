@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.table.TableSettings;
 import io.epochstore.simulator.StoreFault;
@@ -17,6 +19,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The heap that mutations take is bounded by the node's budgets, however many writers and segments they involve. */
 class HeapBoundsTest {
@@ -111,6 +115,41 @@ class HeapBoundsTest {
                     containers.getFirst().close();
                     cluster.await(checkpoints.get(6));
                 });
+    }
+
+    /** The heap sizes are those of a waiting request on a node, with its RPC call. */
+    @ParameterizedTest
+    @CsvSource({"append, 800", "openWriters, 40000", "createSegment, 1500", "setRetention, 1500"})
+    void requestsThatWaitForTheStoreTakeAtMostAQuarterOfTheBudgetAsHeap(String method, int heapBytes) {
+        int budgetBytes = 4 << 20;
+        runScenario(
+                ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(budgetBytes)),
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    CompletableFuture<Void> release = cluster.holdCreates("a", "/log/");
+                    long admittedCount = 0;
+                    while (!submitRequest(container, writer, method, admittedCount + 1)
+                            .isDone()) {
+                        admittedCount++;
+                    }
+
+                    assertThat(admittedCount * heapBytes).isBetween(budgetBytes / 10L, budgetBytes / 4L);
+                    release.complete(null);
+                });
+    }
+
+    private static CompletableFuture<?> submitRequest(Container container, Writer writer, String method, long serial) {
+        return switch (method) {
+            case "append" -> container.append(List.of(writer.newAppend(serial, "x")), () -> {});
+            case "openWriters" ->
+                container.openWriters(IntStream.range(0, 100)
+                        .mapToObj(index -> new WriterKey(writer.segmentId(), serial, index))
+                        .toList());
+            case "createSegment" -> container.createSegment("truck-" + serial, RetentionPolicy.KEEP_ALL, 0);
+            default -> container.setRetention(writer.segmentId(), RetentionPolicy.KEEP_ALL);
+        };
     }
 
     private static List<Append> createUnacknowledgedAppends(List<Writer> writers) {
