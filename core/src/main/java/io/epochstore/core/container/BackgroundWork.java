@@ -18,6 +18,7 @@ import io.epochstore.core.retention.RetentionEnforcer;
 import io.epochstore.core.retention.WriterExpirer;
 import io.epochstore.core.segment.LiveChunk;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * The background jobs of one epoch. Thread-safe; the methods that end in "Now" block.
@@ -34,7 +35,7 @@ final class BackgroundWork {
     private final Collector collector;
     private final Auditor auditor;
 
-    BackgroundWork(NodeResources node, EpochContext epoch, MaintenanceHost host, boolean retentionPaused) {
+    BackgroundWork(NodeResources node, EpochContext epoch, MaintenanceHost host, BooleanSupplier retentionPaused) {
         this.context = new MaintenanceContext(host, epoch.store(), epoch.environment());
         this.compactor = new Compactor(
                 context,
@@ -83,9 +84,8 @@ final class BackgroundWork {
         collector.collectAll();
     }
 
-    /** Blocks until no truncation is in progress. */
-    void setRetentionPaused(boolean paused) {
-        retention.setPaused(paused);
+    void awaitRetentionPass() {
+        retention.awaitCurrentPass();
     }
 
     ContainerStatus.Backlog getBacklog(List<LiveChunk> log, JournalState journal) {

@@ -65,8 +65,7 @@ final class ContainerLifecycle {
     private final NodeResources node;
     private final int containerId;
     private final SerialExecutor executor;
-    private final MemoryAccount account;
-    private final LoadCounters load = new LoadCounters();
+    private final InstanceResources instance;
     private final Queue<Request> queued = new ArrayDeque<>();
     private final CompletableFuture<ContainerStatus> opened = new CompletableFuture<>();
     private final CompletableFuture<TakeoverHint> handedOff = new CompletableFuture<>();
@@ -77,7 +76,7 @@ final class ContainerLifecycle {
 
     private @Nullable EpochScope ownerScope;
     private ContainerException refusal;
-    private boolean retentionPaused;
+    private volatile boolean retentionPaused;
 
     // Written on the executor, and read by getStatus.
     private volatile Phase phase = Phase.NEW;
@@ -89,9 +88,10 @@ final class ContainerLifecycle {
         this.node = node;
         this.containerId = containerId;
         executor = new GuardedExecutor(node.environment().scheduler().newSerialExecutor(), this::terminateAfterFailure);
-        account = new MemoryAccount(
+        var account = new MemoryAccount(
                 node.appendMemory().getBudget(),
                 () -> owner == null || node.appendMemory().getServedContainerCount() > 1);
+        instance = new InstanceResources(account, new LoadCounters(), this::submitCommand, () -> retentionPaused);
         nextScope = new EpochScope(node, containerId);
         refusal = new ContainerException(
                 ErrorCode.NOT_OWNER, "node " + node.nodeId() + " has ended its epoch of container " + containerId);
@@ -103,7 +103,7 @@ final class ContainerLifecycle {
     }
 
     void submitCommand(Command<?> command) {
-        if (command.admit(account)) {
+        if (command.admit(instance.account())) {
             executor.execute(() -> dispatchCommand(command));
         }
     }
@@ -150,12 +150,12 @@ final class ContainerLifecycle {
                 containerId,
                 state,
                 current == null ? lastPosition : current.getPosition(),
-                load.toLoad(),
+                instance.load().toLoad(),
                 current == null ? ContainerStatus.Backlog.NONE : current.getBacklog(),
                 takeoverCost);
     }
 
-    /** Records the setting for later epochs. Call it from a request, on the executor. */
+    /** Applies to every retention pass that starts after this call, in any epoch. */
     void setRetentionPaused(boolean paused) {
         retentionPaused = paused;
     }
@@ -194,8 +194,7 @@ final class ContainerLifecycle {
                 executor,
                 node.allocator(),
                 cause -> executor.execute(() -> onEpochFailure(scope, cause)));
-        var newOwner = new EpochOwner(
-                node, scope, context, claim.state(), account, load, this::submitCommand, retentionPaused);
+        var newOwner = new EpochOwner(node, scope, context, claim.state(), instance);
         owner = newOwner;
         takeoverCost = claim.cost();
         phase = Phase.SERVING;

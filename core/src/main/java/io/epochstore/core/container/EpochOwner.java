@@ -53,13 +53,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
             EpochScope scope,
             EpochContext context,
             RecoveredState recovered,
-            MemoryAccount account,
-            LoadCounters load,
-            Consumer<Command<?>> submitCommand,
-            boolean retentionPaused) {
+            InstanceResources instance) {
+        MemoryAccount account = instance.account();
         ContainerConfig config = node.config();
         this.context = context;
-        this.load = load;
+        load = instance.load();
         appendMemory = node.appendMemory();
         readAheadThrottle = node.reads().throttle();
         journalRecordsPerEpoch = config.journalRecordsPerEpoch();
@@ -85,9 +83,9 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 config.checkpoint().maxDelay());
         checkpointer =
                 new Checkpointer(context, config.checkpoint(), state, versions, publisher, node.recoveryBudget());
-        var host = new EpochMaintenanceHost(context, versions, publisher, checkpointer, submitCommand);
+        var host = new EpochMaintenanceHost(context, versions, publisher, checkpointer, instance.submitCommand());
         suspectIntervals = new SuspectIntervalRecorder(context, host, commitClock);
-        background = new BackgroundWork(node, context, host, retentionPaused);
+        background = new BackgroundWork(node, context, host, instance.retentionPaused());
     }
 
     /** Starts background work. */

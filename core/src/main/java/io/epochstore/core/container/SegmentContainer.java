@@ -160,10 +160,8 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope) implement
 
     @Override
     public CompletableFuture<Void> setRetentionPaused(boolean paused) {
-        return submitRequest(owner -> {
-            lifecycle.setRetentionPaused(paused);
-            return owner.startMaintenance(background -> background.setRetentionPaused(paused));
-        });
+        lifecycle.setRetentionPaused(paused);
+        return submitMaintenance(BackgroundWork::awaitRetentionPass);
     }
 
     private <T> CompletableFuture<T> submitCommand(Command<T> command) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Truncates segments according to their retention policies. Thread-safe.
@@ -28,7 +29,7 @@ public final class RetentionEnforcer {
     private final GcSettings settings;
     private final ExpiryClock clock;
     private final MaintenanceLoop loop;
-    private volatile boolean paused;
+    private final BooleanSupplier paused;
 
     /**
      * By segment id, a lower bound on the time of the oldest retained sample. Truncation and compaction only raise that
@@ -42,7 +43,8 @@ public final class RetentionEnforcer {
     /** Confined to the loop; empty before the first pass. */
     private OptionalLong nextSegmentId = OptionalLong.empty();
 
-    public RetentionEnforcer(MaintenanceContext context, GcSettings settings, ExpiryClock clock, boolean paused) {
+    public RetentionEnforcer(
+            MaintenanceContext context, GcSettings settings, ExpiryClock clock, BooleanSupplier paused) {
         this.context = context;
         this.settings = settings;
         this.clock = clock;
@@ -54,18 +56,19 @@ public final class RetentionEnforcer {
         loop.start(this::runPass);
     }
 
-    public void setPaused(boolean newPaused) {
-        loop.runExclusively(() -> paused = newPaused);
+    /** Blocks until the truncations of the pass in progress, if any, are committed. */
+    public void awaitCurrentPass() {
+        loop.runExclusively(() -> {});
     }
 
     public boolean isPaused() {
-        return paused || clock.isSkewed();
+        return paused.getAsBoolean() || clock.isSkewed();
     }
 
     private Duration runPass() {
         // At time 0 nothing has expired by age, and size limits still apply.
         long timeMillis = clock.readSafeTimeMillis().orElse(0);
-        if (paused) {
+        if (paused.getAsBoolean()) {
             return settings.interval();
         }
         boolean firstPass = nextSegmentId.isEmpty();

@@ -130,6 +130,28 @@ class LifecycleTest {
     }
 
     @Test
+    void lastRetentionSettingBeforeOpenAppliesFromStartOfEpoch() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(owner, "truck");
+            cluster.await(owner.setRetentionPaused(true));
+            cluster.await(owner.setRetention(writer.segmentId(), new RetentionPolicy(1000, 0), OptionalLong.empty()));
+            cluster.append(owner, writer.newAppend(1, "one"));
+            cluster.sleepMillis(60_000);
+
+            Container successor = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+            CompletableFuture<Void> settings =
+                    CompletableFuture.allOf(successor.setRetentionPaused(false), successor.setRetentionPaused(true));
+            ContainerStatus opened = cluster.await(successor.open(TakeoverHint.NONE));
+            cluster.await(settings);
+            cluster.sleepMillis(60_000);
+
+            assertThat(cluster.readAll(successor, writer)).isEqualTo("one");
+            assertThat(opened.backlog().gc().retentionPaused()).isTrue();
+        });
+    }
+
+    @Test
     void closeFailsEveryPendingRequestWhileStoreIsSilent() {
         runScenario(cluster -> {
             Container container = cluster.openContainer("a");
