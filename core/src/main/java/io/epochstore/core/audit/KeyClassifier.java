@@ -49,18 +49,21 @@ public final class KeyClassifier {
                 .orElse(KeyStatus.UNKNOWN);
     }
 
+    /** A mark hides no reference, so that a check can find a chunk that has both. */
     private KeyStatus classifyKey(ChunkKey key) {
+        KeyStatus status = classifyIgnoringMarks(key);
+        return status == KeyStatus.UNREFERENCED && journal.isMarked(key) ? KeyStatus.MARKED : status;
+    }
+
+    private KeyStatus classifyIgnoringMarks(ChunkKey key) {
         if (key.epoch() > journal.epoch()) {
             return KeyStatus.NEWER_EPOCH;
         }
         if (journal.intents().contains(key)) {
             return KeyStatus.INTENDED;
         }
-        if (journal.isMarked(key)) {
-            return KeyStatus.MARKED;
-        }
-        // This owner may be fenced without knowing it: a slot of its epoch that it has not written may hold a permanent
-        // seal.
+
+        // This owner may be fenced without knowing it, so a slot that it has not written may hold a permanent seal.
         return switch (key) {
             case EpochKey _ -> KeyStatus.PERMANENT;
             case JournalKey slot -> slot.epoch() == journal.epoch() ? KeyStatus.LIVE : classifyDeadSlot(slot);

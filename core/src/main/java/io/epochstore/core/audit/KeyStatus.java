@@ -8,7 +8,7 @@ public enum KeyStatus {
     LIVE,
     /** Named by a pending intent. */
     INTENDED,
-    /** Marked by the journal. */
+    /** Unreferenced, and marked by the journal. */
     MARKED,
     /** No version can reference it again. It is an orphan, unless a row of the garbage queue marks it. */
     UNREFERENCED,

@@ -74,6 +74,7 @@ public final class Fsck {
                 List<FsckReport.Segment> segments = new LogReplayCheck(context).replayLiveLog();
                 new ExtentCheck(context).verifySegments(segments);
                 new PackCheck(context).verifyPacks();
+                new MarkingCheck(context).verifyPendingMarks();
                 new ListingCheck(context).compareWithMetadata();
                 return segments;
             }

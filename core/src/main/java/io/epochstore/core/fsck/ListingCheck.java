@@ -4,6 +4,7 @@ import io.epochstore.core.audit.KeyClassifier;
 import io.epochstore.core.audit.KeyStatus;
 import io.epochstore.core.fsck.Findings.Total;
 import io.epochstore.core.inspect.ContainerInspector;
+import io.epochstore.core.journal.GarbageRange;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.Format;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 
 /**
@@ -41,8 +43,17 @@ final class ListingCheck {
     }
 
     void compareWithMetadata() {
-        inspector.getVersion().journal().garbage().forEach(range -> countMarks(range.count(), range.sizeBytes()));
-        forEachGarbagePage(this::checkMarks);
+        List<GarbageRange> ranges = inspector.getVersion().journal().garbage();
+        ranges.forEach(range -> countMarks(range.count(), range.sizeBytes()));
+        ranges.stream()
+                .flatMap(GarbageRange::streamKeys)
+                .gather(Gatherers.windowFixed(CheckContext.PAGE_SIZE))
+                .forEach(this::verifyUnreferenced);
+        forEachGarbagePage(rows -> {
+            countMarks(
+                    rows.size(), rows.stream().mapToLong(GarbageRow::sizeBytes).sum());
+            verifyUnreferenced(rows.stream().map(GarbageRow::key).toList());
+        });
         if (context.options().firstEpoch() == Format.FIRST_EPOCH) {
             checkPrefix(ChunkKey.formatContainerPrefix(store.containerId()));
         } else {
@@ -54,9 +65,8 @@ final class ListingCheck {
         confirmSuspects();
     }
 
-    private void checkMarks(List<GarbageRow> rows) {
-        countMarks(rows.size(), rows.stream().mapToLong(GarbageRow::sizeBytes).sum());
-        classifyKeys(rows.stream().map(row -> row.key().format()).toList()).forEach((key, status) -> {
+    private void verifyUnreferenced(List<ChunkKey> markedKeys) {
+        classifyKeys(markedKeys.stream().map(ChunkKey::format).toList()).forEach((key, status) -> {
             if (status == KeyStatus.LIVE || status == KeyStatus.PERMANENT) {
                 context.findings()
                         .addProblem(

@@ -2,9 +2,9 @@ package io.epochstore.core.fsck;
 
 import static io.epochstore.core.fsck.SampleStore.LIVE_PACK;
 import static io.epochstore.core.fsck.SampleStore.SEGMENT_ID;
+import static io.epochstore.core.fsck.SampleStore.createSegmentRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.metadata.ExtentRow;
 import io.epochstore.core.metadata.PackRow;
 import io.epochstore.core.metadata.SegmentRow;
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -98,9 +99,28 @@ class FsckTest {
 
     @Test
     void reportsALogThatDoesNotContinueTheTables() {
-        var damaged = new SampleStore(rows -> rows.putSegment(
-                new SegmentRow(SEGMENT_ID, "truck", 0, SegmentRow.State.OPEN, 301, 301, RetentionPolicy.KEEP_ALL, 0)));
+        var damaged = new SampleStore(rows -> {
+            rows.putSegment(createSegmentRow(SegmentRow.State.OPEN, 301, 301));
+            rows.putPendingMark(SEGMENT_ID);
+        });
+
         assertSingleProblem(damaged, Problem.Type.GAP, "segment 65536");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OPEN, 100", "DELETED, 0"})
+    void reportsDeadExtentsThatMarkingWillNotVisit(SegmentRow.State state, long startOffset) {
+        var damaged = new SampleStore(rows -> rows.putSegment(createSegmentRow(state, startOffset, 300)));
+
+        assertThat(damaged.runFsck(FsckOptions.FULL).problems())
+                .anyMatch(problem -> problem.detail().contains("no pending mark"));
+    }
+
+    @Test
+    void reportsAReferencedChunkThatTheJournalMarks() {
+        var damaged = new SampleStore(rows -> rows.putPack(new PackRow(SampleStore.ABANDONED_PACK, 1, 0, List.of())));
+
+        assertSingleProblem(damaged, Problem.Type.CORRUPT, SampleStore.ABANDONED_PACK.format());
     }
 
     @Test

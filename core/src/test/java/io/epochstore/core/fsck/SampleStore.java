@@ -52,6 +52,7 @@ final class SampleStore {
     static final long SEGMENT_ID = 65536;
     static final int EXTENT_BYTES = 100;
     static final PackKey LIVE_PACK = new PackKey(0, 1, 0);
+    static final PackKey ABANDONED_PACK = new PackKey(0, 1, 2);
     private static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 2, List.of("bucket"));
 
     private final InMemoryObjectStore objects = new InMemoryObjectStore(() -> 0);
@@ -70,6 +71,10 @@ final class SampleStore {
             writeLogChunk(environment.scheduler());
             new Takeover(store, environment).claim("second", TakeoverHint.NONE);
         });
+    }
+
+    static SegmentRow createSegmentRow(SegmentRow.State state, long startOffset, long length) {
+        return new SegmentRow(SEGMENT_ID, "truck", 0, state, startOffset, length, RetentionPolicy.KEEP_ALL, 0);
     }
 
     NavigableMap<String, byte[]> getObjects() {
@@ -95,8 +100,7 @@ final class SampleStore {
     private List<JournalEdit> writeChunksAndTable(Scheduler scheduler, Consumer<MetadataBatch> changeRows) {
         var tables = new TableStore(store, scheduler, new BlockCache(1 << 20), TableSettings.DEFAULT);
         MetadataBatch rows = new MetadataView(0, tables.openView(List.of())).newBatch();
-        rows.putSegment(
-                new SegmentRow(SEGMENT_ID, "truck", 0, SegmentRow.State.OPEN, 10, 300, RetentionPolicy.KEEP_ALL, 0));
+        rows.putSegment(createSegmentRow(SegmentRow.State.OPEN, 10, 300));
         rows.putExtent(uploadExtent(new SegmentChunkKey(0, 1, SEGMENT_ID, 0, 0), 0));
         rows.putExtent(uploadExtent(new SegmentChunkKey(0, 1, SEGMENT_ID, 100, 0), 100));
         ExtentRow packed = uploadExtent(LIVE_PACK, 200);
@@ -106,8 +110,7 @@ final class SampleStore {
         changeRows.accept(rows);
         var tableKey = new TableKey(0, 1, 0);
         return List.of(
-                new JournalEdit.AddIntent(
-                        uploadExtent(LIVE_PACK.withOffset(2), 300).chunk()),
+                new JournalEdit.AddIntent(uploadExtent(ABANDONED_PACK, 300).chunk()),
                 new JournalEdit.AddIntent(tableKey),
                 new JournalEdit.ReplaceTables(List.of(), List.of(tables.flush(rows.getChanges(), tableKey))));
     }
