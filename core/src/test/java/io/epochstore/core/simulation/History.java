@@ -95,6 +95,12 @@ final class History {
     /** A duplicate of a writer's latest open, first sent at {@code openMillis}, was refused. Only an expiry explains it. */
     record OpenTokenLost(WriterKey writer, long openMillis, long cutoffMillis) implements Event {}
 
+    /**
+     * The retry of an unacknowledged append found it applied, but not its offset. Only the expiry of a row that the owner had
+     * cached explains it. {@code laterStartOffset} was read after the response.
+     */
+    record OffsetLost(Payload payload, long cutoffMillis, long minEndOffset, long laterStartOffset) implements Event {}
+
     /** An epoch record was created while slot {@code key} of the previous epoch did not hold what the record implies. */
     record ClaimedWithoutFence(String key) implements Event {}
 

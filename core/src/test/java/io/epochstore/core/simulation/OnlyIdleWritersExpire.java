@@ -1,6 +1,7 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.simulation.History.Acknowledged;
+import io.epochstore.core.simulation.History.OffsetLost;
 import io.epochstore.core.simulation.History.OpenTokenLost;
 import io.epochstore.core.simulation.History.WriterExpired;
 
@@ -10,6 +11,10 @@ final class OnlyIdleWritersExpire implements Invariant {
     public void checkHistory(History history) {
         for (OpenTokenLost loss : history.getEvents(OpenTokenLost.class)) {
             require(loss.openMillis() <= loss.cutoffMillis(), "%s precedes the idle timeout", loss);
+        }
+        for (OffsetLost loss : history.getEvents(OffsetLost.class)) {
+            require(loss.payload().createMillis() <= loss.cutoffMillis(), "%s precedes the idle timeout", loss);
+            require(loss.minEndOffset() <= loss.laterStartOffset(), "%s although the append is retained", loss);
         }
         for (WriterExpired expiry : history.getEvents(WriterExpired.class)) {
             require(expiry.openMillis() <= expiry.cutoffMillis(), "%s precedes the idle timeout", expiry);

@@ -12,6 +12,7 @@ import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.simulation.History.Abandoned;
 import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Acknowledged;
+import io.epochstore.core.simulation.History.OffsetLost;
 import io.epochstore.core.simulation.History.OpenTokenLost;
 import io.epochstore.core.simulation.History.Payload;
 import io.epochstore.core.simulation.History.WriterExpired;
@@ -153,6 +154,19 @@ final class WriterClient {
                 context.readSegmentInfo(key.segmentId()).startOffset()));
     }
 
+    private void recordLostOffset(RequestContext context, Payload payload) {
+        // A delayed duplicate may ask for an offset that this writer has since released.
+        if (payload.sequence() > acknowledgedSequence) {
+            long cutoffMillis = simulation.getTimeMillis() - idleTimeout.toMillis();
+            long minEndOffset = lastEndOffset + payload.length();
+            history.addEvent(new OffsetLost(
+                    payload,
+                    cutoffMillis,
+                    minEndOffset,
+                    context.readSegmentInfo(key.segmentId()).startOffset()));
+        }
+    }
+
     private void generatePayloads() {
         for (int count = choices.drawMagnitude(1, 4); count > 0 && pending.size() < MAX_PENDING_APPENDS; count--) {
             int length =
@@ -194,6 +208,11 @@ final class WriterClient {
         switch (failure.code()) {
             case SEGMENT_NOT_FOUND, SEGMENT_SEALED -> writable = false;
 
+            case SEQUENCE_TOO_OLD -> {
+                history.addEvent(
+                        new Abandoned(key.segmentId(), pending.removeFirst().length()));
+                acknowledgedSequence++;
+            }
             case WRITER_FENCED -> {
                 history.getRarePaths().add(RarePath.WRITER_FENCED);
                 generation = OptionalLong.empty();
@@ -218,6 +237,8 @@ final class WriterClient {
                     case Outcome.Failure<Long> failure
                     when failure.code() == ErrorCode.SEGMENT_NOT_FOUND ->
                         history.addEvent(new Absent(key.segmentId(), context.finishSpan()));
+                    case Outcome.Failure<Long> failure
+                    when failure.code() == ErrorCode.SEQUENCE_TOO_OLD -> recordLostOffset(context, payloads.get(index));
                     case Outcome.Failure<Long> _ -> {}
                 }
             }
