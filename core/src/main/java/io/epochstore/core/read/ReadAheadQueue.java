@@ -88,13 +88,6 @@ final class ReadAheadQueue {
         return Optional.empty();
     }
 
-    /** Returns the request for the next bytes if all others have started too, so that only it can block {@link #takeNext}. */
-    Optional<CompletableFuture<ByteBuf>> findOnlyDependency() {
-        return requestedOffset == endOffset
-                ? Optional.ofNullable(requests.peek()).map(Request::bytes)
-                : Optional.empty();
-    }
-
     /** Releases everything that was not returned, as soon as its request completes. Does not block. */
     void discardReadAhead() {
         for (Request request : requests) {

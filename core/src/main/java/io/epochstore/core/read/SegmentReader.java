@@ -55,26 +55,16 @@ public final class SegmentReader implements AutoCloseable {
             }
             reading = true;
         }
-        // The end of a range, and so all of a short read, needs no task unless its request fails.
-        return queue.findOnlyDependency()
-                .map(request -> request.handle((_, failure) -> failure == null)
-                        .thenCompose(loaded -> loaded ? CompletableFuture.completedFuture(takeNext()) : forkRead()))
-                .orElseGet(this::forkRead);
-    }
-
-    private CompletableFuture<Optional<ByteBuf>> forkRead() {
-        return scheduler.fork("segment-read", this::takeNext);
-    }
-
-    private Optional<ByteBuf> takeNext() {
-        try {
-            return queue.takeNext();
-        } catch (RuntimeException failure) {
-            close();
-            throw failure;
-        } finally {
-            finishRead();
-        }
+        return scheduler.fork("segment-read", () -> {
+            try {
+                return queue.takeNext();
+            } catch (RuntimeException failure) {
+                close();
+                throw failure;
+            } finally {
+                finishRead();
+            }
+        });
     }
 
     /** Releases the read-ahead. Idempotent. */

@@ -3,7 +3,7 @@ package io.epochstore.server.rpc.read;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 
 import io.epochstore.core.api.RangeRead;
-import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.core.api.SegmentStore;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
@@ -34,7 +34,6 @@ final class RangeReadCall {
     private final ReadRequest request;
     private final int containerId;
     private final ResponseStream<PayloadResponse> responses;
-    private final long startNanos = System.nanoTime();
     private long nextOffset;
 
     RangeReadCall(
@@ -52,47 +51,35 @@ final class RangeReadCall {
         this.nextOffset = request.getOffset();
     }
 
-    /** Opens the read, and then starts the task. Holds one of the node's {@code readPermits} until that ends. */
+    /** Starts the task, which holds one of the node's {@code readPermits} while it reads. */
     void start(Semaphore readPermits) {
-        if (!readPermits.tryAcquire()) {
-            sendError(router.toError(
-                    containerId,
-                    new RequestException(
-                            ErrorReason.OVERLOADED,
-                            "the node already serves " + MAX_CONCURRENT_READS + " range reads")));
-            responses.finishCall(Status.OK);
-            return;
-        }
+        scheduler.start("range-read", () -> {
+            try {
+                sendRange(readPermits);
+            } catch (CancellationException _) {
+                // The client has cancelled the call, which is not an error.
+            } catch (RuntimeException | OutOfMemoryError failure) {
+                responses.sendResponse(new PayloadResponse(
+                        ReadResponse.newBuilder()
+                                .setError(router.toError(containerId, failure))
+                                .build(),
+                        List.of()));
+            } finally {
+                responses.addCloseListener(sendAccount::releaseAll);
+                responses.finishCall(Status.OK);
+            }
+        });
+    }
+
+    private void sendRange(Semaphore readPermits) {
+        SegmentStore container = router.getContainer(containerId);
         long maxLength = request.hasMaxLength() ? request.getMaxLength() : Long.MAX_VALUE;
-        router.dispatchRequest(
-                containerId,
-                container -> container.openRead(request.getSegmentId(), request.getOffset(), maxLength),
-                read -> scheduler.start("range-read", () -> {
-                    try {
-                        sendRange(read);
-                    } finally {
-                        finishRead(readPermits);
-                    }
-                }),
-                error -> {
-                    sendError(error);
-                    finishRead(readPermits);
-                });
-    }
-
-    private void finishRead(Semaphore readPermits) {
-        readPermits.release();
-        responses.addCloseListener(sendAccount::releaseAll);
-        responses.finishCall(Status.OK);
-    }
-
-    private void sendError(ErrorDetail error) {
-        responses.sendResponse(
-                new PayloadResponse(ReadResponse.newBuilder().setError(error).build(), List.of()));
-    }
-
-    private void sendRange(RangeRead read) {
-        try (read) {
+        if (!readPermits.tryAcquire()) {
+            throw new RequestException(
+                    ErrorReason.OVERLOADED, "the node already serves " + MAX_CONCURRENT_READS + " range reads");
+        }
+        long startNanos = System.nanoTime();
+        try (RangeRead read = scheduler.await(container.openRead(request.getSegmentId(), nextOffset, maxLength))) {
             if (nextOffset == read.getEndOffset()) {
                 sendResponse(List.of(), read.getEndOffset());
             }
@@ -107,10 +94,8 @@ final class RangeReadCall {
                     bytes.release();
                 }
             }
-        } catch (CancellationException _) {
-            // The client has cancelled the call, which is not an error.
-        } catch (RuntimeException | OutOfMemoryError failure) {
-            sendError(router.toError(containerId, failure));
+        } finally {
+            readPermits.release();
         }
     }
 
