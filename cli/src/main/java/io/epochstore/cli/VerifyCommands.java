@@ -26,7 +26,6 @@ import picocli.CommandLine.Spec;
         name = "verify",
         description =
                 "Record client calls under faults, and check them against the guarantees. Exits with 1 on a violation.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class VerifyCommands {
     private static final int MAX_PRINTED_VIOLATIONS = 5;
 
@@ -54,10 +53,11 @@ final class VerifyCommands {
         @Option(
                 names = "--segments",
                 defaultValue = "24",
+                paramLabel = "N",
                 description = "The number of segments. The load grows with it.")
         int segmentCount;
 
-        @Option(names = "--seconds", defaultValue = "60", description = "The duration of the load.")
+        @Option(names = "--seconds", defaultValue = "60", paramLabel = "N", description = "The duration of the load.")
         long seconds;
     }
 
@@ -65,6 +65,7 @@ final class VerifyCommands {
         @Option(
                 names = "--max-latency-seconds",
                 defaultValue = "30",
+                paramLabel = "N",
                 description = "The longest that a call may take, with its retries.")
         long maxLatencySeconds;
     }

@@ -42,7 +42,9 @@ record RequestsCompleteInBoundedTime(Duration maxLatency) implements Guarantee {
     }
 
     private Duration computeLimit(Call call) {
-        long deliveredBytes = call.request() instanceof Request.Tail && call.result() instanceof Result.Data data ? data.computeEndOffset() - data.offset() : 0;
+        long deliveredBytes = call.request() instanceof Request.Tail && call.result() instanceof Result.Data data
+                ? data.computeEndOffset() - data.offset()
+                : 0;
         return deliveredBytes <= CATCH_UP_BYTES
                 ? maxLatency
                 : maxLatency.multipliedBy(deliveredBytes).dividedBy(CATCH_UP_BYTES);

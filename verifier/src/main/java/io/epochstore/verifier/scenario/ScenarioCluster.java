@@ -11,11 +11,8 @@ import io.epochstore.harness.cluster.StoreSpec;
 import io.epochstore.harness.task.Tasks;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
-import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.verifier.history.Call;
 import io.epochstore.verifier.history.HistoryFile;
@@ -58,10 +55,12 @@ final class ScenarioCluster implements AutoCloseable {
             System.setProperty("aws.accessKeyId", LocalCluster.EMULATOR_CREDENTIAL);
             System.setProperty("aws.secretAccessKey", LocalCluster.EMULATOR_CREDENTIAL);
         }
-        Environment environment = SystemEnvironment.create();
         stores = S3Stores.open(
-                StoreUri.parseList(processes.getStoreUri()), environment, ByteBufAllocator.DEFAULT, "verifier");
-        store = new RetryingObjectStore(stores.getStore(), environment, RetryPolicy.BOUNDED);
+                StoreUri.parseList(processes.getStoreUri()),
+                SystemEnvironment.create(),
+                ByteBufAllocator.DEFAULT,
+                "verifier");
+        store = stores.getRetryingStore();
     }
 
     static URI parseEndpoint(String storeUri) {
