@@ -37,5 +37,6 @@ The bucket checks have run against a stub, the emulator and MinIO, and not again
 - The emulator's `Crc64Nvme` and `AwsChunkedDecoder` are 109 lines that neither the JDK nor Netty provides.
 - Modules use transitive dependencies, such as `netty-buffer`, without declaring them. Imported BOMs fix most of those versions.
 - The simulator, `server.security`, `server.monitoring` and `server.metrics` needed no restructuring.
-- A GET of a whole object is not hedged, because its size is unknown. That includes epoch and journal records, so one stalled
-  connection can add the 10 s stall timeout to a takeover. This was found by reading, and not measured.
+
+The review also found that a GET of a whole object was not hedged, because its size is unknown. That includes epoch and journal
+records, so one stalled connection could add the 10 s stall timeout to a takeover. Such a GET now counts as small.

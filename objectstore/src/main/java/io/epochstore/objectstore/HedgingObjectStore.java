@@ -51,7 +51,10 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        long sizeBytes = range.getEndOffset(Long.MAX_VALUE) - range.getStartOffset(Long.MAX_VALUE);
+        // Bulk data is read by range. A whole object is normally a small record, for which a takeover may wait.
+        long sizeBytes = range instanceof ByteRange.All
+                ? 0
+                : range.getEndOffset(Long.MAX_VALUE) - range.getStartOffset(Long.MAX_VALUE);
         if (sizeBytes > MAX_HEDGED_BYTES) {
             return delegate.read(key, range);
         }

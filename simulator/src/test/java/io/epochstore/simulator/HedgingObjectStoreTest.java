@@ -38,6 +38,13 @@ class HedgingObjectStoreTest {
     }
 
     @Test
+    void hedgeAnswersStalledReadOfWholeObject() {
+        stallOriginals(new StoreFault.None());
+        assertThat(runClient((client, _, _) -> client.readBytes("key", ByteRange.all())))
+                .isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
     void failedHedgeDoesNotFailTheRequest() {
         stallOriginals(new StoreFault.Fail(Kind.TRANSIENT));
         assertThat(createAndRead()).isGreaterThan(STALL.multipliedBy(2));
