@@ -95,7 +95,7 @@ public final class EpochstoreClient implements AutoCloseable {
      * @throws RequestRefusedException if a node refuses the credentials
      */
     public static EpochstoreClient connect(ClientConfig config) {
-        var transport = new Transport(new EventLoop(), config.credentials, config.proxy);
+        var transport = new Transport(new EventLoop(), new ChannelPool(config.credentials, config.proxy));
         var watcher = new RouteWatcher(transport, config.bootstrapAddresses);
         try {
             RoutingTable routes = Errors.awaitResult(watcher.start(config.connectTimeout));

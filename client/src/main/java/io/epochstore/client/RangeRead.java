@@ -84,7 +84,8 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
 
     @Override
     void startAttempt(String address) {
-        call = transport.startCall(address, SegmentServiceGrpc.getReadMethod(), this);
+        call = transport.startCall(
+                new Connection(address, Connection.RANGE_READ_INDEX), SegmentServiceGrpc.getReadMethod(), this);
         if (buffered.size() < MAX_BUFFERED_RESPONSES) {
             call.requestResponses(MAX_BUFFERED_RESPONSES - buffered.size());
         }

@@ -2,7 +2,6 @@ package io.epochstore.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
@@ -26,13 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouteWatcher {
     private static final int WATCH_COUNT = 2;
-    private static final Duration HEARTBEAT_TIMEOUT =
-            Duration.ofMillis(ProtocolLimits.ROUTING_HEARTBEAT_MILLIS * 5 / 2);
-
-    /** Several unanswered watches in a row suggest a slow network, on which a fixed timeout might never be met. */
-    private static final int ATTEMPTS_PER_TIMEOUT_INCREASE = 3;
-
-    private static final int MAX_TIMEOUT_MULTIPLE = 8;
 
     private final Transport transport;
     private final EventLoop loop;
@@ -97,10 +89,10 @@ final class RouteWatcher {
 
     private final class Watch implements NodeCall.Handler<RoutingUpdate> {
         private final Backoff backoff = new Backoff();
+        private final WatchTimeout timeout = new WatchTimeout();
         private EventLoop.Timer reconnectTimer = EventLoop.Timer.NONE;
         private @Nullable String address;
         private @Nullable NodeCall<WatchRoutesRequest, RoutingUpdate> call;
-        private int timeoutCount;
 
         /** Connects to the first candidate without a watch. If there is none, waits for the candidates to change. */
         void connectIfIdle() {
@@ -115,8 +107,7 @@ final class RouteWatcher {
             call = transport.startCall(address, RoutingServiceGrpc.getWatchRoutesMethod(), this);
             call.requestResponses(1);
             call.sendLast(WatchRoutesRequest.getDefaultInstance());
-            scheduleReconnect(HEARTBEAT_TIMEOUT.multipliedBy(
-                    Math.min(1 + timeoutCount / ATTEMPTS_PER_TIMEOUT_INCREASE, MAX_TIMEOUT_MULTIPLE)));
+            scheduleReconnect(timeout.getDuration());
         }
 
         void disconnect() {
@@ -144,10 +135,10 @@ final class RouteWatcher {
                 return;
             }
             requireNonNull(call).requestResponses(1);
-            timeoutCount = 0;
+            timeout.recordUpdate();
             if (!update.getStale()) {
                 backoff.recordSuccess();
-                scheduleReconnect(HEARTBEAT_TIMEOUT);
+                scheduleReconnect(timeout.getDuration());
             }
             if (responsiveNode.getAddress() == null) {
                 responsiveNode.publishAddress(requireNonNull(address));
@@ -174,7 +165,7 @@ final class RouteWatcher {
             reconnectTimer.cancel();
             reconnectTimer = loop.schedule(delay, () -> {
                 if (call != null) {
-                    timeoutCount++;
+                    timeout.recordTimeout();
                 }
                 disconnect();
                 connectIfIdle();

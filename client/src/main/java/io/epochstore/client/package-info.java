@@ -2,7 +2,16 @@
  * The Java client. Start at {@link io.epochstore.client.EpochstoreClient}.
  *
  * <p>Internally, all routing and retry state is confined to one event loop thread. Public classes pass work to it, and
- * results return through one callback thread, so that application code never delays a retry.
+ * results return through one callback thread, so that application code never delays a retry. The internal classes
+ * share this package so that they need not be public.
+ *
+ * <ul>
+ *   <li>An append passes from {@code SegmentWriter} through {@code AppendPipeline}, {@code WriterSession} and
+ *       {@code ContainerAppendQueue} to an {@code AppendStream}.
+ *   <li>Every other request is a {@code RoutedOperation}, which repeats its attempts at a {@code Destination}.
+ *   <li>{@code RouteWatcher} keeps the destinations in the {@code RoutingTable} current.
+ *   <li>{@code Transport} starts each {@code NodeCall} on a channel of the {@code ChannelPool}.
+ * </ul>
  */
 @NullMarked
 package io.epochstore.client;

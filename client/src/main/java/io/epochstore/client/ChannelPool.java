@@ -1,0 +1,114 @@
+package io.epochstore.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.net.HostAndPort;
+import io.epochstore.protocol.ProtocolLimits;
+import io.grpc.ChannelCredentials;
+import io.grpc.ConnectivityState;
+import io.grpc.HttpConnectProxiedSocketAddress;
+import io.grpc.ManagedChannel;
+import io.grpc.ProxyDetector;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The gRPC channel of each connection. Confined to the event loop. */
+final class ChannelPool implements AutoCloseable {
+    private static final int RECEIVE_WINDOW_BYTES = 8 << 20;
+    private static final int MAX_SOCKET_READ_BYTES = 1 << 20;
+
+    /** HTTP/2 writes at most the high mark in one system call, which by default is 64 KiB. */
+    private static final WriteBufferWaterMark SOCKET_WRITE_BYTES = new WriteBufferWaterMark(512 << 10, 1 << 20);
+
+    /** Bounds the rate at which the channel to an unreachable node is replaced. */
+    private static final Duration MIN_CHANNEL_AGE = Duration.ofSeconds(1);
+
+    /** Netty would wait 30 s for an address that no longer exists. This allows two retransmissions of the SYN. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 4000;
+
+    private static final long KEEPALIVE_SECONDS = 15;
+
+    private final ChannelCredentials credentials;
+    private final Map<Connection, ChannelEntry> channels = new HashMap<>();
+    private final @Nullable InetSocketAddress proxy;
+
+    ChannelPool(ChannelCredentials credentials, @Nullable InetSocketAddress proxy) {
+        this.credentials = credentials;
+        this.proxy = proxy;
+    }
+
+    /** Closes the connections to all addresses except {@code addresses}, once their calls have ended. */
+    void retainConnections(Set<String> addresses) {
+        for (Connection key : List.copyOf(channels.keySet())) {
+            if (!addresses.contains(key.address())) {
+                requireNonNull(channels.remove(key)).channel().shutdown();
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        channels.values().forEach(entry -> entry.channel().shutdownNow());
+        channels.clear();
+    }
+
+    /**
+     * Returns a channel that connects now if it is not connected, since callers have their own backoff. That of gRPC would
+     * ignore a restarted node for up to two minutes, and only a new channel forgets that node's old IP address.
+     */
+    ManagedChannel prepareChannel(Connection key) {
+        ChannelEntry entry = channels.get(key);
+        if (entry != null && entry.channel().getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+            if (System.nanoTime() - entry.createdNanos() < MIN_CHANNEL_AGE.toNanos()) {
+                entry.channel().resetConnectBackoff();
+            } else {
+                channels.remove(key);
+                entry.channel().shutdown();
+            }
+        }
+        return channels.computeIfAbsent(
+                        key,
+                        absentKey -> new ChannelEntry(
+                                configureChannel(absentKey.address()).build(), System.nanoTime()))
+                .channel();
+    }
+
+    @VisibleForTesting
+    NettyChannelBuilder configureChannel(String nodeAddress) {
+        HostAndPort address = HostAndPort.fromString(nodeAddress);
+        return NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
+                .directExecutor()
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .proxyDetector(proxy == null ? null : createProxyDetector(proxy))
+                .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, SOCKET_WRITE_BYTES)
+                .withOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(16))
+                .disableRetry()
+                .disableServiceConfigLookUp()
+                .flowControlWindow(RECEIVE_WINDOW_BYTES)
+                .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
+                .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private record ChannelEntry(ManagedChannel channel, long createdNanos) {}
+
+    private static ProxyDetector createProxyDetector(InetSocketAddress proxy) {
+        return target -> HttpConnectProxiedSocketAddress.newBuilder()
+                .setProxyAddress(proxy)
+                .setTargetAddress((InetSocketAddress) target)
+                .build();
+    }
+}
