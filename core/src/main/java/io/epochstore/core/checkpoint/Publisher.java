@@ -1,6 +1,7 @@
 package io.epochstore.core.checkpoint;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.checkpoint.TableMerger.MergeResult;
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.epoch.OneShotTimer;
 import io.epochstore.core.journal.JournalEdit;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +31,7 @@ public final class Publisher implements AutoCloseable {
     private final TableStore tableStore;
     private final VersionSet versions;
     private final MemoryBudget tableBudget;
+    private final TableMerger merger;
     private final Duration maxDelay;
     private final OneShotTimer timer;
     private Batch waiting = new Batch();
@@ -50,8 +51,6 @@ public final class Publisher implements AutoCloseable {
         boolean due;
     }
 
-    private record MergeResult(List<TableKey> inputs, List<JournalEdit> edits) {}
-
     public Publisher(
             EpochContext context,
             TableStore tableStore,
@@ -62,6 +61,7 @@ public final class Publisher implements AutoCloseable {
         this.tableStore = tableStore;
         this.versions = versions;
         this.tableBudget = tableBudget;
+        this.merger = new TableMerger(context, tableStore, versions, tableBudget);
         this.maxDelay = maxDelay;
         this.timer = new OneShotTimer(context.executor(), this::publishNow);
     }
@@ -182,31 +182,9 @@ public final class Publisher implements AutoCloseable {
 
     private void startMerge(MergePlan plan) {
         merging = true;
-        context.startTask("merge-tables", () -> mergeTables(plan), result -> {
+        context.startTask("merge-tables", () -> merger.mergeTables(plan), result -> {
             unpublishedMerge = result;
             startDueWork();
         });
-    }
-
-    private MergeResult mergeTables(MergePlan plan) {
-        List<TableKey> keys = Stream.generate(versions::allocateTableKey)
-                .limit(plan.maxOutputCount())
-                .toList();
-        versions.commitIntents(keys);
-        List<TableChunkDescriptor> outputs = mergeWithinBudget(plan, keys);
-        List<JournalEdit> edits = new ArrayList<>();
-        edits.add(new JournalEdit.ReplaceTables(plan.getInputKeys(), outputs));
-        keys.subList(outputs.size(), keys.size()).forEach(unused -> edits.add(new JournalEdit.AbandonIntent(unused)));
-        return new MergeResult(plan.getInputKeys(), edits);
-    }
-
-    private List<TableChunkDescriptor> mergeWithinBudget(MergePlan plan, List<TableKey> keys) {
-        long heapBytes = tableStore.estimateMergeHeapBytes(plan);
-        tableBudget.acquireBlocking(heapBytes, context.getScheduler());
-        try {
-            return context.runWithPinnedInputs(() -> tableStore.merge(plan, keys));
-        } finally {
-            tableBudget.release(heapBytes);
-        }
     }
 }

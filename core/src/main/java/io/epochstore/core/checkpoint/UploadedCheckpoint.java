@@ -9,6 +9,5 @@ import java.util.List;
  * A checkpoint whose data chunks exist and await publication.
  *
  * @param log the consecutive log chunks that it covers
- * @param packs none, or the row of its pack
  */
 record UploadedCheckpoint(List<LiveChunk> log, List<ExtentRow> extents, List<PackRow> packs) {}

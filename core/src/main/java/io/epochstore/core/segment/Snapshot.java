@@ -35,11 +35,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     public record Counters(long nextSerial, long lastCommitTimeMillis) {}
 
     /** One segment's part of a live log chunk. */
-    public record Section(LiveChunk chunk, SegmentOperations operations) {
-        public long getCommitTimeMillis() {
-            return chunk.getHeader().commitTimeMillis();
-        }
-    }
+    public record Section(LiveChunk chunk, SegmentOperations operations) {}
 
     /** Returns the sections of a segment, oldest first. */
     public List<Section> findSections(long segmentId) {

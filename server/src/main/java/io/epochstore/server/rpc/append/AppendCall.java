@@ -1,15 +1,10 @@
 package io.epochstore.server.rpc.append;
 
-import static io.epochstore.protocol.Routing.getContainerOfSegment;
-
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
-import io.epochstore.core.api.Append;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.Outcome;
-import io.epochstore.core.api.WriterKey;
 import io.epochstore.protocol.ProtocolLimits;
-import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendReply;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.runtime.Futures;
@@ -18,11 +13,7 @@ import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
-import io.netty.util.collection.IntObjectHashMap;
-import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +69,7 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
             synchronized (this) {
                 unansweredCount += request.getHeaders().size();
             }
-            submitAppends(request);
+            ContainerBatch.splitRequest(request, allocator, this::submitBatch);
         }
         if (readCondition.isDone()) {
             readCondition = responses.whenReady().thenCompose(_ -> appendBudget.whenAvailable());
@@ -107,49 +98,14 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
         }
     }
 
-    /**
-     * Copies each container's payloads to a buffer of their own. A container that waits for the store then holds only the
-     * memory that it has charged, where a slice would keep whole socket buffers and other containers' payloads.
-     */
-    private void submitAppends(ReceivedAppends request) {
-        IntObjectMap<ContainerBatch> batches = new IntObjectHashMap<>();
-        List<Run> runs = splitIntoRuns(request.getHeaders(), batches);
-        try {
-            batches.values()
-                    .forEach(batch -> batch.payloads = allocator.buffer(batch.payloadBytes, batch.payloadBytes));
-            runs.forEach(run -> run.batch.readRun(run, request));
-            batches.values().forEach(this::submitBatch);
-        } finally {
-            batches.values().forEach(batch -> batch.payloads.release());
-        }
-    }
-
-    /** Also adds the runs' sizes to their {@code batches}. */
-    private static List<Run> splitIntoRuns(List<AppendHeader> headers, IntObjectMap<ContainerBatch> batches) {
-        List<Run> runs = new ArrayList<>();
-        for (int index = 0; index < headers.size(); ) {
-            int startIndex = index;
-            int containerId = getContainerOfSegment(headers.get(index).getSegmentId());
-            int payloadBytes = 0;
-            while (index < headers.size()
-                    && getContainerOfSegment(headers.get(index).getSegmentId()) == containerId) {
-                payloadBytes += headers.get(index++).getLength();
-            }
-            ContainerBatch batch = batches.computeIfAbsent(containerId, ContainerBatch::new);
-            batch.payloadBytes += payloadBytes;
-            runs.add(new Run(batch, headers.subList(startIndex, index), payloadBytes));
-        }
-        return runs;
-    }
-
     private void submitBatch(ContainerBatch batch) {
         // The callbacks live until the commit, so they must not reference the batch and its payloads.
-        int containerId = batch.containerId;
-        ImmutableLongArray requestIds = batch.requestIds.build();
+        int containerId = batch.getContainerId();
+        ImmutableLongArray requestIds = batch.getRequestIds();
         long startNanos = System.nanoTime();
         router.dispatchRequest(
                 containerId,
-                container -> container.append(batch.appends, batch.payloads.retain()::release),
+                batch::appendTo,
                 outcomes -> {
                     router.getMetrics().recordAppendBatch(startNanos);
                     addReplies(requestIds, index -> toReply(containerId, outcomes.get(index)));
@@ -187,49 +143,6 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
         unsentReplies.clear();
         if (halfClosed && unansweredCount == 0) {
             responses.finishCall(Status.OK);
-        }
-    }
-
-    /** Consecutive appends to one container, whose payloads are copied together. */
-    private record Run(ContainerBatch batch, List<AppendHeader> headers, int payloadBytes) {}
-
-    /** The appends of one request to one container. */
-    private static final class ContainerBatch {
-        private final int containerId;
-        private final List<Append> appends = new ArrayList<>();
-        private final ImmutableLongArray.Builder requestIds = ImmutableLongArray.builder();
-        private int payloadBytes;
-        private ByteBuf payloads = Unpooled.EMPTY_BUFFER;
-
-        ContainerBatch(int containerId) {
-            this.containerId = containerId;
-        }
-
-        void readRun(Run run, ReceivedAppends request) {
-            int payloadIndex = payloads.writerIndex();
-            request.readPayload(payloads, run.payloadBytes);
-            for (AppendHeader header : run.headers) {
-                requestIds.add(header.getRequestId());
-                appends.add(new Append(
-                        new WriterKey(header.getSegmentId(), header.getWriterIdHigh(), header.getWriterIdLow()),
-                        header.getGeneration(),
-                        header.getSequence(),
-                        header.getAcknowledgedSequence(),
-                        toExpectedOffset(header),
-                        header.getCrc32C(),
-                        payloads,
-                        payloadIndex,
-                        header.getLength()));
-                payloadIndex += header.getLength();
-            }
-        }
-
-        /** A negative offset from the client must be refused, and not be mistaken for {@link Append#ANY_OFFSET}. */
-        private static long toExpectedOffset(AppendHeader header) {
-            if (!header.hasExpectedOffset()) {
-                return Append.ANY_OFFSET;
-            }
-            return header.getExpectedOffset() == Append.ANY_OFFSET ? Long.MIN_VALUE : header.getExpectedOffset();
         }
     }
 }

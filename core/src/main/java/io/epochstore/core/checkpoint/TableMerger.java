@@ -1,0 +1,40 @@
+package io.epochstore.core.checkpoint;
+
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.epoch.EpochContext;
+import io.epochstore.core.journal.JournalEdit;
+import io.epochstore.core.layout.TableChunkDescriptor;
+import io.epochstore.core.layout.TableKey;
+import io.epochstore.core.table.MergePlan;
+import io.epochstore.core.table.TableStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Executes table merges within the node's budget. Thread-safe. */
+record TableMerger(EpochContext context, TableStore tableStore, VersionSet versions, MemoryBudget tableBudget) {
+    record MergeResult(List<TableKey> inputs, List<JournalEdit> edits) {}
+
+    /** Records intents, writes the outputs of {@code plan}, and returns what publishes them. Blocks. */
+    MergeResult mergeTables(MergePlan plan) {
+        List<TableKey> keys = Stream.generate(versions::allocateTableKey)
+                .limit(plan.maxOutputCount())
+                .toList();
+        versions.commitIntents(keys);
+        List<TableChunkDescriptor> outputs = mergeWithinBudget(plan, keys);
+        List<JournalEdit> edits = new ArrayList<>();
+        edits.add(new JournalEdit.ReplaceTables(plan.getInputKeys(), outputs));
+        keys.subList(outputs.size(), keys.size()).forEach(unused -> edits.add(new JournalEdit.AbandonIntent(unused)));
+        return new MergeResult(plan.getInputKeys(), edits);
+    }
+
+    private List<TableChunkDescriptor> mergeWithinBudget(MergePlan plan, List<TableKey> keys) {
+        long heapBytes = tableStore.estimateMergeHeapBytes(plan);
+        tableBudget.acquireBlocking(heapBytes, context.getScheduler());
+        try {
+            return context.runWithPinnedInputs(() -> tableStore.merge(plan, keys));
+        } finally {
+            tableBudget.release(heapBytes);
+        }
+    }
+}
