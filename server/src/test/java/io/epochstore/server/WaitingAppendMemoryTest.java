@@ -3,24 +3,32 @@ package io.epochstore.server;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
 import io.epochstore.core.layout.Format;
+import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.OpenWriterItem;
+import io.epochstore.protocol.v1.OpenWriterReply;
 import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.BlockingClientCall;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,24 +42,58 @@ class WaitingAppendMemoryTest {
     private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
     private final CompletableFuture<Boolean> storeRecovery = new CompletableFuture<>();
 
-    @Test
-    void waitingAppendHoldsOnlyItsOwnPayloadInDirectMemory(@TempDir Path directory) throws Exception {
-        try (var cluster = new TestCluster(directory, new TestCluster.Size(1, 2, 1, 2), allocator)) {
-            ManagedChannel channel = NettyChannelBuilder.forTarget(
-                            cluster.getNode("node-0").getAddress())
-                    .usePlaintext()
-                    .build();
-            try {
-                checkWaitingAppend(cluster, SegmentServiceGrpc.newBlockingV2Stub(channel));
-            } finally {
-                storeRecovery.complete(true);
-                channel.shutdownNow();
-            }
-        }
+    private TestCluster cluster;
+    private ManagedChannel channel;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestCluster(directory, new TestCluster.Size(1, 2, 1, 2), allocator);
+        channel = NettyChannelBuilder.forTarget(cluster.getNode("node-0").getAddress())
+                .usePlaintext()
+                .build();
     }
 
-    private void checkWaitingAppend(TestCluster cluster, SegmentServiceGrpc.SegmentServiceBlockingV2Stub segments)
-            throws Exception {
+    @AfterEach
+    void stopCluster() {
+        storeRecovery.complete(true);
+        channel.shutdownNow();
+        cluster.close();
+    }
+
+    @Test
+    void repliesThatWaitForAStalledContainerAreBounded() throws Exception {
+        OpenWriterItem healthy = OpenWriterItem.newBuilder()
+                .setSegmentId(cluster.createSegment(1))
+                .build();
+        OpenWriterRequest request = OpenWriterRequest.newBuilder()
+                .addAllWriters(Collections.nCopies(ProtocolLimits.MAX_BATCH_ITEMS - 1, healthy))
+                .addWriters(OpenWriterItem.newBuilder().setSegmentId(cluster.createSegment(0)))
+                .setOpenToken(1)
+                .build();
+        cluster.interceptCreates(key -> {
+            if (key.startsWith("c0/")) {
+                storeRecovery.join();
+            }
+        });
+        var segments = SegmentServiceGrpc.newFutureStub(channel);
+        var responses = Futures.inCompletionOrder(
+                Stream.generate(() -> segments.openWriter(request)).limit(17).toList());
+
+        assertThat(responses.getFirst().get().getRepliesList())
+                .hasSize(ProtocolLimits.MAX_BATCH_ITEMS)
+                .allMatch(reply -> reply.getError().getReason() == ErrorReason.OVERLOADED);
+        OpenWriterRequest oneContainer =
+                OpenWriterRequest.newBuilder().addWriters(healthy).build();
+        assertThat(segments.openWriter(oneContainer).get().getRepliesList()).noneMatch(OpenWriterReply::hasError);
+
+        storeRecovery.complete(true);
+        responses.getLast().get();
+        assertThat(segments.openWriter(request).get().getRepliesList()).noneMatch(OpenWriterReply::hasError);
+    }
+
+    @Test
+    void waitingAppendHoldsOnlyItsOwnPayloadInDirectMemory() throws Exception {
+        var segments = SegmentServiceGrpc.newBlockingV2Stub(channel);
         long segmentId = cluster.createSegment(0);
         long otherSegmentId = cluster.createSegment(1);
         OpenWriterRequest open = OpenWriterRequest.newBuilder()

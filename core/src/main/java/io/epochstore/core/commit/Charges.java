@@ -11,7 +11,7 @@ import io.epochstore.core.log.LogOperation;
  */
 public final class Charges {
     /** A request that has an RPC call of its own. This also covers its operation, whatever its segment name. */
-    public static final int CALL_BYTES = 12 << 10;
+    public static final int CALL_BYTES = 18 << 10;
 
     /** An operation in a log chunk, besides its payload or name. */
     private static final int OPERATION_BYTES = 768;
@@ -25,17 +25,18 @@ public final class Charges {
     /** A batch of appends, until its reply. */
     private static final int BATCH_BYTES = 4096;
 
-    /** An item of a batch and the rows that it pins, until its reply. */
-    private static final int ITEM_BYTES = 2048;
+    // An item of a batch and the rows that it pins, until its reply.
+    private static final int APPEND_BYTES = 2048;
+    private static final int OPENING_BYTES = 3072;
 
     private Charges() {}
 
     public static long computeForAppends(long appendCount, long payloadBytes) {
-        return Math.max(payloadBytes + appendCount * OPERATION_BYTES, BATCH_BYTES + appendCount * ITEM_BYTES);
+        return Math.max(payloadBytes + appendCount * OPERATION_BYTES, BATCH_BYTES + appendCount * APPEND_BYTES);
     }
 
     public static long computeForOpenings(long writerCount) {
-        return CALL_BYTES + writerCount * ITEM_BYTES;
+        return CALL_BYTES + writerCount * OPENING_BYTES;
     }
 
     /** Returns the part of its request's charge that passes to the log chunk of {@code operation}. */

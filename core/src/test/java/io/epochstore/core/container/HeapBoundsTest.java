@@ -119,8 +119,8 @@ class HeapBoundsTest {
 
     /** The heap sizes are those of a waiting request on a node, with its RPC call. */
     @ParameterizedTest
-    @CsvSource({"append, 800", "openWriters, 40000", "createSegment, 1500", "setRetention, 1500"})
-    void requestsThatWaitForTheStoreTakeAtMostAQuarterOfTheBudgetAsHeap(String method, int heapBytes) {
+    @CsvSource({"append, 800", "openWriters, 43000", "createSegment, 2500", "setRetention, 2500"})
+    void requestsThatWaitForTheStoreTakeAtMostAFifthOfTheBudgetAsHeap(String method, int heapBytes) {
         int budgetBytes = 4 << 20;
         runScenario(
                 ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(budgetBytes)),
@@ -135,7 +135,7 @@ class HeapBoundsTest {
                         admittedCount++;
                     }
 
-                    assertThat(admittedCount * heapBytes).isBetween(budgetBytes / 10L, budgetBytes / 4L);
+                    assertThat(admittedCount * heapBytes).isBetween(budgetBytes / 10L, budgetBytes / 5L);
                     release.complete(null);
                 });
     }

@@ -56,6 +56,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     private final RequestRouter router;
     private final QueryLimiter queries = new QueryLimiter();
+    private final MemoryBudget openReplyBudget = OpenWriterCall.createReplyBudget();
 
     /** The methods that carry segment data, which replace the generated ones. */
     private final ImmutableList<ServerMethodDefinition<?, ?>> payloadMethods;
@@ -183,7 +184,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     public void openWriter(OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
         Status status = Calls.validateBatchSize(request.getWritersCount());
         if (status.isOk()) {
-            new OpenWriterCall(router.restrictToCaller(), request, responses).start();
+            OpenWriterCall.startCall(router.restrictToCaller(), openReplyBudget, request, responses);
         } else {
             responses.onError(status.asRuntimeException());
         }

@@ -3,50 +3,92 @@ package io.epochstore.server.rpc.append;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
+import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.OpenWriterReply;
 import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.stub.StreamObserver;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** One {@code OpenWriter} call: splits the items by container, and responds when every container has. */
 public final class OpenWriterCall {
+    /** The heap size of a reply with an error message. */
+    private static final int REPLY_BYTES = 256;
+
+    private static final int REPLY_BUDGET_BYTES = 32 << 20;
+
     private final RequestRouter router;
-    private final OpenWriterRequest request;
-    private final StreamObserver<OpenWriterResponse> responses;
+    private final int itemCount;
+    private final Consumer<Collection<OpenWriterReply>> onComplete;
 
     /** By item index. Guarded by this. */
     private final Map<Integer, OpenWriterReply> replies = new TreeMap<>();
 
-    public OpenWriterCall(
-            RequestRouter router, OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
+    private OpenWriterCall(RequestRouter router, int itemCount, Consumer<Collection<OpenWriterReply>> onComplete) {
         this.router = router;
-        this.request = request;
-        this.responses = responses;
+        this.itemCount = itemCount;
+        this.onComplete = onComplete;
     }
 
-    public void start() {
-        respondIfComplete();
-        IntStream.range(0, request.getWritersCount())
+    /**
+     * Returns a node's budget for the calls that span several containers. A container charges an item only until it has
+     * replied, but such a call keeps that reply for as long as its slowest container waits for the store.
+     */
+    public static MemoryBudget createReplyBudget() {
+        return MemoryBudget.createStandalone(REPLY_BUDGET_BYTES);
+    }
+
+    public static void startCall(
+            RequestRouter router,
+            MemoryBudget replyBudget,
+            OpenWriterRequest request,
+            StreamObserver<OpenWriterResponse> responses) {
+        int itemCount = request.getWritersCount();
+        Map<Integer, List<Integer>> indexesByContainer = IntStream.range(0, itemCount)
                 .boxed()
                 .collect(Collectors.groupingBy(
-                        index -> getContainerOfSegment(request.getWriters(index).getSegmentId())))
-                .forEach(this::openWriters);
+                        index -> getContainerOfSegment(request.getWriters(index).getSegmentId())));
+        int chargeBytes = indexesByContainer.size() > 1 ? itemCount * REPLY_BYTES : 0;
+        boolean admitted = replyBudget.tryAcquire(chargeBytes, 0);
+        var call = new OpenWriterCall(router, itemCount, replies -> {
+            replyBudget.release(admitted ? chargeBytes : 0);
+            completeCall(
+                    responses,
+                    OpenWriterResponse.newBuilder().addAllReplies(replies).build());
+        });
+        call.respondIfComplete();
+        indexesByContainer.forEach(
+                admitted
+                        ? (containerId, indexes) -> call.openWriters(request, containerId, indexes)
+                        : call::refuseItems);
     }
 
-    private void openWriters(int containerId, List<Integer> itemIndexes) {
+    private void refuseItems(int containerId, List<Integer> itemIndexes) {
+        ErrorDetail error = router.toError(
+                containerId,
+                ErrorCode.OVERLOADED,
+                "OpenWriter calls that span containers hold their limit of " + REPLY_BUDGET_BYTES + " bytes",
+                0);
+        addReplies(itemIndexes, _ -> OpenWriterReply.newBuilder().setError(error));
+    }
+
+    private void openWriters(OpenWriterRequest request, int containerId, List<Integer> itemIndexes) {
         List<WriterOpening> openings = itemIndexes.stream()
                 .map(request::getWriters)
                 .map(item -> new WriterOpening(
@@ -81,12 +123,8 @@ public final class OpenWriterCall {
     }
 
     private synchronized void respondIfComplete() {
-        if (replies.size() == request.getWritersCount()) {
-            completeCall(
-                    responses,
-                    OpenWriterResponse.newBuilder()
-                            .addAllReplies(replies.values())
-                            .build());
+        if (replies.size() == itemCount) {
+            onComplete.accept(replies.values());
         }
     }
 }
