@@ -37,12 +37,11 @@ public record ContainerStatus(
             long liveLogBytes,
             long liveLogAgeMillis,
             int tableChunks,
-            int pendingIntents,
             long packCount,
             long packedBytes,
             long oldestPackAgeMillis,
             GcStatus gc) {
-        public static final Backlog NONE = new Backlog(0, 0, 0, 0, 0, 0, 0, 0, new GcStatus(0, 0, 0, 0, false, false));
+        public static final Backlog NONE = new Backlog(0, 0, 0, 0, 0, 0, 0, new GcStatus(0, 0, 0, 0, false, false));
     }
 
     /**

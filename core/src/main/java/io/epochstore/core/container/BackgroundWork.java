@@ -95,7 +95,6 @@ final class BackgroundWork {
                 LiveChunk.sumSizeBytes(log),
                 log.isEmpty() ? 0 : getAgeMillis(log.getFirst().getHeader().commitTimeMillis()),
                 journal.tables().size(),
-                journal.intents().size(),
                 packs.packCount(),
                 packs.packedBytes(),
                 packs.packCount() == 0 ? 0 : getAgeMillis(packs.oldestCreateTimeMillis()),
