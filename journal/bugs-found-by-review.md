@@ -1,7 +1,7 @@
 # Bugs found by review and fuzzing
 
-All of `core` was read against its safety argument after its own tests passed. Each suspicion became a test in
-`ReviewRegressionTest` that failed before the fix.
+All of `core` was read against its safety argument after its own tests passed. Each suspicion became a test
+that failed before the fix.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -188,6 +188,6 @@ class AuditTest {
     }
 
     private static void addObjects(TestCluster cluster, List<String> keys) {
-        keys.forEach(key -> cluster.store.getBackingStore().getObjects().put(key, new byte[1]));
+        keys.forEach(key -> cluster.getObjects().put(key, new byte[1]));
     }
 }

@@ -1,6 +1,7 @@
 package io.epochstore.core.container;
 
 import static io.epochstore.core.container.TestCluster.runScenario;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
@@ -8,6 +9,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.checkpoint.CheckpointSettings;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.gc.GcSettings;
+import io.epochstore.core.table.TableFixture;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -172,7 +174,7 @@ class CollectionTest {
                 container = cluster.openContainer("a");
             }
 
-            Map<String, byte[]> objects = cluster.store.getBackingStore().getObjects();
+            Map<String, byte[]> objects = cluster.getObjects();
             assertThat(cluster.findKeys("/epoch/").stream()
                             .mapToInt(key -> objects.get(key).length)
                             .max()
@@ -207,6 +209,26 @@ class CollectionTest {
                     DEFAULT.auditRotationInterval().multipliedBy(stepCount).toMillis());
             assertThat(cluster.store.getRequestCount(Operation.CREATE) - initialCount)
                     .isBetween(2L * stepCount, 4L * stepCount);
+        });
+    }
+
+    @Test
+    void permanentObjectsContainNoSegmentName() {
+        // With small table chunks, most merge outputs would start or end at a name.
+        runScenario(ContainerConfig.DEFAULT.withTable(TableFixture.SMALL_SETTINGS), cluster -> {
+            Container first = cluster.openContainer("a");
+            for (int index = 0; index < 40; index++) {
+                cluster.createSegment(first, index + "-personal-data");
+                cluster.await(first.checkpointNow());
+            }
+            Container second = cluster.openContainer("b");
+
+            for (String key : cluster.findKeys("/epoch/")) {
+                assertThat(new String(cluster.getObjects().get(key), ISO_8859_1).contains("personal"))
+                        .as("a name is in %s", key)
+                        .isFalse();
+            }
+            assertThat(cluster.await(second.listSegments("", "", 100))).hasSize(40);
         });
     }
 

@@ -23,15 +23,7 @@ import org.junit.jupiter.api.Test;
 
 class CompactionTest {
     private static final CompactionSettings DEFAULT = CompactionSettings.DEFAULT;
-    private static final ContainerConfig THIRTY_BYTE_CHUNKS =
-            ContainerConfig.DEFAULT.withCompaction(new CompactionSettings(
-                    DEFAULT.interval(),
-                    30,
-                    15,
-                    DEFAULT.maxChunkTimeSpan(),
-                    DEFAULT.maxPackAge(),
-                    DEFAULT.minSparsePackAge(),
-                    DEFAULT.retentionHorizon()));
+    private static final ContainerConfig THIRTY_BYTE_CHUNKS = TestConfigs.withChunkSizes(30, 15);
 
     @Test
     void fullChunksAreNamedByEpochAndStartOffset() {
@@ -156,15 +148,7 @@ class CompactionTest {
     /** The segments fill a chunk in 18 to 32 minutes, so every pack is mostly dead long before it is empty. */
     @Test
     void sparsePacksDoNotShrinkTheChunksOfSteadySegments() {
-        var settings = new CompactionSettings(
-                DEFAULT.interval(),
-                64_000,
-                8_000,
-                DEFAULT.maxChunkTimeSpan(),
-                DEFAULT.maxPackAge(),
-                DEFAULT.minSparsePackAge(),
-                DEFAULT.retentionHorizon());
-        runScenario(ContainerConfig.DEFAULT.withCompaction(settings), cluster -> {
+        runScenario(TestConfigs.withChunkSizes(64_000, 8_000), cluster -> {
             Container container = cluster.openContainer("a");
             List<Writer> writers = createSegments(cluster, container, 16);
             for (int minute = 1; minute <= 120; minute++) {
@@ -174,7 +158,7 @@ class CompactionTest {
                 cluster.sleepMillis(60_000);
             }
 
-            Map<String, byte[]> objects = cluster.store.getBackingStore().getObjects();
+            Map<String, byte[]> objects = cluster.getObjects();
             // The first chunk of each segment is smaller on purpose.
             IntSummaryStatistics sizes = cluster.findKeys("/segment/").stream()
                     .filter(key -> !key.contains("/O0-"))
@@ -257,7 +241,7 @@ class CompactionTest {
             List<Writer> writers = createSegments(cluster, container, 2);
             writers.forEach(writer -> writePacks(cluster, container, List.of(writer), 1));
             String damagedKey = cluster.findKeys("/pack/").getFirst();
-            Map<String, byte[]> objects = cluster.store.getBackingStore().getObjects();
+            Map<String, byte[]> objects = cluster.getObjects();
             Objects.requireNonNull(objects.get(damagedKey))[0] ^= 1;
 
             assertThat(cluster.assertFailure(ErrorCode.DATA_CORRUPTED, container.compactNow()))
@@ -281,7 +265,7 @@ class CompactionTest {
             Container container = cluster.openContainer("a");
             List<Writer> writers = createSegments(cluster, container, 5);
             for (int sequence = 1; sequence <= 45; sequence++) {
-                appendToAll(cluster, container, writers, sequence);
+                cluster.appendToAll(container, writers, sequence, formatPayload(sequence));
                 cluster.sleepMillis(2000);
                 container.close();
                 container = cluster.openContainer("node-" + sequence);
@@ -300,17 +284,10 @@ class CompactionTest {
     /** Writes {@code packCount} packs with ten bytes from each writer, and returns the content of each segment. */
     private static String writePacks(TestCluster cluster, Container container, List<Writer> writers, int packCount) {
         for (int sequence = 1; sequence <= packCount; sequence++) {
-            appendToAll(cluster, container, writers, sequence);
+            cluster.appendToAll(container, writers, sequence, formatPayload(sequence));
             cluster.await(container.checkpointNow());
         }
         return formatContent(packCount);
-    }
-
-    private static void appendToAll(TestCluster cluster, Container container, List<Writer> writers, int sequence) {
-        writers.stream()
-                .map(writer -> cluster.startAppend(container, writer.newAppend(sequence, formatPayload(sequence))))
-                .toList()
-                .forEach(cluster::await);
     }
 
     private static String formatContent(int appendCount) {

@@ -8,6 +8,7 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
+import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.fsck.Problem;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.CorruptObjectException;
@@ -22,6 +23,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applies each kind of damage to each object of one container of the {@link FixtureBucket}. */
 class DamagedObjectTest {
@@ -61,6 +63,31 @@ class DamagedObjectTest {
                         ObjectKind.PACK,
                         ObjectKind.TABLE,
                         ObjectKind.SEGMENT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log", "journal"})
+    void lossOfTheLastSlotBeforeAHandoffStopsTheTakeover(String kind) {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, "first"));
+            cluster.await(first.checkpointNow());
+            cluster.append(first, writer.newAppend(2, "-last"));
+            TakeoverHint end = cluster.await(first.handOff());
+            String key = "c3/E1/" + kind + "/O" + ((kind.equals("log") ? end.logOffset() : end.journalOffset()) - 1);
+            byte[] content = cluster.getObjects().remove(key);
+
+            Container contender = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+            assertThat(cluster.assertFailure(ErrorCode.DATA_CORRUPTED, contender.open(TakeoverHint.NONE)))
+                    .hasMessageContaining(key + " is missing");
+            cluster.assertFailedWith(contender, CorruptObjectException.class);
+
+            assertThat(cluster.getObjects().put(key, content))
+                    .as("seal in the lost slot")
+                    .isNull();
+            assertThat(cluster.readAll(cluster.openContainer("c"), writer)).isEqualTo("first-last");
+        });
     }
 
     /** Returns whether fsck reported the damage. It does not if the object is garbage. */

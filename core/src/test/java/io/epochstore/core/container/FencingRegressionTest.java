@@ -8,6 +8,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.Termination;
+import io.epochstore.core.compaction.CompactionSettings;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Failures that other stores had with stale owners and late requests. See {@code docs/regression-tests.md}. */
+/** Failures with stale owners and late requests, most of them from other stores. See {@code docs/regression-tests.md}. */
 class FencingRegressionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -184,6 +185,55 @@ class FencingRegressionTest {
             cluster.sleepMillis(60_000);
 
             assertThat(cluster.readAll(container, recreated)).isEqualTo("new");
+        });
+    }
+
+    @Test
+    void inheritedLogThatASuccessorCollectedIsNotReportedAsCorruption() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            cluster.append(first, cluster.createSegment(first, "truck").newAppend(1, "data"));
+            first.close();
+            var release = new CompletableFuture<Void>();
+            cluster.injectFault(
+                    request -> request.clientName().equals("b")
+                            && request.key().contains("/E1/log/")
+                            && cluster.getObjects().containsKey("c3/epoch/E2"),
+                    new StoreFault.Hold(release));
+            Container second = cluster.openContainer("b");
+            cluster.sleepMillis(2000);
+            cluster.await(cluster.openContainer("c").collectNow());
+
+            release.complete(null);
+
+            assertThat(cluster.await(second.getTermination()).reason()).isEqualTo(Termination.Reason.FENCED);
+        });
+    }
+
+    @Test
+    void ownerStopsWhenBackgroundWorkFindsItFenced() {
+        Duration packAge = Duration.ofSeconds(60);
+        var compaction = new CompactionSettings(
+                Duration.ofSeconds(1), 1000, 100, Duration.ofDays(1), packAge, packAge, Duration.ZERO);
+        runScenario(ContainerConfig.DEFAULT.withCompaction(compaction), cluster -> {
+            Container first = cluster.openContainer("a");
+            cluster.append(first, cluster.createSegment(first, "truck").newAppend(1, "data"));
+            cluster.await(first.collectNow());
+            var release = new CompletableFuture<Void>();
+            cluster.injectFault(
+                    request -> request.clientName().equals("a") && request.key().contains("/pack/"),
+                    new StoreFault.Hold(release));
+            cluster.sleepMillis(70_000);
+            Container second = cluster.openContainer("b");
+            cluster.await(second.compactNow());
+            cluster.await(second.collectNow());
+            assertThat(first.getTermination()).isNotDone();
+
+            release.complete(null);
+            cluster.sleepMillis(2000);
+
+            assertThat(first.getTermination())
+                    .isCompletedWithValueMatching(termination -> termination.reason() == Termination.Reason.FENCED);
         });
     }
 }

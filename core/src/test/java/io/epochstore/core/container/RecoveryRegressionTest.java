@@ -13,6 +13,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.checkpoint.CheckpointSettings;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.time.Duration;
@@ -30,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Failures that other stores had in commits and recovery. See {@code docs/regression-tests.md}. */
+/** Failures in commits and recovery, most of them from other stores. See {@code docs/regression-tests.md}. */
 class RecoveryRegressionTest {
 
     private record CrashImage(String lastRequest, Map<String, byte[]> objects, Writer writer, int acknowledgedCount) {}
@@ -227,6 +228,31 @@ class RecoveryRegressionTest {
             assertThat(cluster.getObjects()).doesNotContainKey("c3/E1/table/O0");
             assertThat(cluster.await(cluster.openContainer("b").listSegments("", "", 2000)))
                     .hasSize(1000);
+        });
+    }
+
+    @Test
+    void prefetchSucceedsAlthoughTheOwnerCollectsItsTables() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(owner, "truck");
+            cluster.await(owner.checkpointNow());
+            var release = new CompletableFuture<Void>();
+            cluster.injectFault(
+                    request -> request.clientName().equals("b") && request.key().contains("/table/"),
+                    new StoreFault.Hold(release));
+            Container target = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+            CompletableFuture<Void> prefetch = target.prefetch(TakeoverHint.NONE);
+            for (int sequence = 1; sequence <= 8; sequence++) {
+                cluster.append(owner, writer.newAppend(sequence, "x"));
+                cluster.await(owner.collectNow());
+            }
+
+            release.complete(null);
+            cluster.await(prefetch);
+
+            cluster.await(target.open(cluster.await(owner.handOff())));
+            assertThat(cluster.readAll(target, writer)).isEqualTo("xxxxxxxx");
         });
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.compaction.CompactionSettings;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.time.Duration;
@@ -26,15 +25,7 @@ class SoakTest {
     private static final int EPOCHS_PER_HOUR = 300;
     private static final RetentionPolicy RETENTION =
             new RetentionPolicy(Duration.ofMinutes(35).toMillis(), 0);
-    private static final CompactionSettings DEFAULT = CompactionSettings.DEFAULT;
-    private static final ContainerConfig CONFIG = ContainerConfig.DEFAULT.withCompaction(new CompactionSettings(
-            DEFAULT.interval(),
-            64_000,
-            8_000,
-            DEFAULT.maxChunkTimeSpan(),
-            DEFAULT.maxPackAge(),
-            DEFAULT.minSparsePackAge(),
-            DEFAULT.retentionHorizon()));
+    private static final ContainerConfig CONFIG = TestConfigs.withChunkSizes(64_000, 8_000);
 
     /** The stored objects at the end of an epoch, without the permanent seals. */
     private record Sample(
@@ -94,7 +85,7 @@ class SoakTest {
         }
         List<Sample> samples = new ArrayList<>();
         for (int epoch = 1; epoch <= epochCount; epoch++) {
-            appendToAll(cluster, container, writers, epoch);
+            cluster.appendToAll(container, writers, epoch, "x".repeat(APPEND_BYTES));
             cluster.sleepMillis(EPOCH_MILLIS);
             samples.add(takeSample(cluster, container, epoch - 1));
             TakeoverHint hint = cluster.await(container.handOff());
@@ -102,13 +93,6 @@ class SoakTest {
             cluster.await(container.open(hint));
         }
         return samples;
-    }
-
-    private static void appendToAll(TestCluster cluster, Container container, List<Writer> writers, int sequence) {
-        writers.stream()
-                .map(writer -> cluster.startAppend(container, writer.newAppend(sequence, "x".repeat(APPEND_BYTES))))
-                .toList()
-                .forEach(cluster::await);
     }
 
     private static Sample takeSample(TestCluster cluster, Container container, int fencedEpochCount) {

@@ -198,6 +198,16 @@ final class TestCluster {
                 new UUID(0, 1));
     }
 
+    Writer createSegment(Container container, RetentionPolicy retention) {
+        Writer writer = createSegment(container, "truck");
+        await(container.setRetention(writer.segmentId(), retention));
+        return writer;
+    }
+
+    long getStartOffset(Container container, Writer writer) {
+        return await(container.getSegmentInfo(writer.segmentId())).startOffset();
+    }
+
     Writer openWriter(Container container, long segmentId, UUID writerId) {
         return new Writer(
                 segmentId,
@@ -217,6 +227,14 @@ final class TestCluster {
 
     long append(Container container, Append append) {
         return await(startAppend(container, append));
+    }
+
+    /** Appends {@code text} for all {@code writers} at once. */
+    void appendToAll(Container container, List<Writer> writers, long sequence, String text) {
+        writers.stream()
+                .map(writer -> startAppend(container, writer.newAppend(sequence, text)))
+                .toList()
+                .forEach(this::await);
     }
 
     String readText(Container container, long segmentId, long offset, long maxLength) {

@@ -2,6 +2,7 @@ package io.epochstore.core.container;
 
 import io.epochstore.core.commit.CommitPolicy;
 import io.epochstore.core.commit.CommitSettings;
+import io.epochstore.core.compaction.CompactionSettings;
 import io.epochstore.core.table.TableFixture;
 import java.time.Duration;
 
@@ -15,4 +16,16 @@ final class TestConfigs {
                     CommitPolicy.ofFixedInterval(Duration.ofMillis(10)), 1 << 20, 1 << 20, 512, 1 << 24, 0));
 
     private TestConfigs() {}
+
+    static ContainerConfig withChunkSizes(int targetChunkBytes, int smallChunkBytes) {
+        CompactionSettings defaults = CompactionSettings.DEFAULT;
+        return ContainerConfig.DEFAULT.withCompaction(new CompactionSettings(
+                defaults.interval(),
+                targetChunkBytes,
+                smallChunkBytes,
+                defaults.maxChunkTimeSpan(),
+                defaults.maxPackAge(),
+                defaults.minSparsePackAge(),
+                defaults.retentionHorizon()));
+    }
 }

@@ -9,6 +9,7 @@ interface Invariant {
         return List.of(
                 new AcknowledgedAppendsAreDurable(),
                 new ReadsAreContiguous(),
+                new TimeLookupsSkipNothing(),
                 new FencedEpochsHaveNoEffect(),
                 new ExactlyGarbageIsDeleted(),
                 new TakeoverIsBounded(),

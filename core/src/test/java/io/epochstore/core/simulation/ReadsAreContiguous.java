@@ -5,7 +5,6 @@ import io.epochstore.core.simulation.History.Abandoned;
 import io.epochstore.core.simulation.History.Acknowledged;
 import io.epochstore.core.simulation.History.DeleteRequested;
 import io.epochstore.core.simulation.History.Observed;
-import io.epochstore.core.simulation.History.OffsetFound;
 import io.epochstore.core.simulation.History.Payload;
 import io.epochstore.core.simulation.History.PositionReported;
 import io.epochstore.core.simulation.History.Stalled;
@@ -48,7 +47,6 @@ final class ReadsAreContiguous implements Invariant {
                         observed,
                         endOffset);
             }
-            segment.getEvents(OffsetFound.class).forEach(lookup -> checkLookup(lookup, appends));
         }
     }
 
@@ -80,13 +78,5 @@ final class ReadsAreContiguous implements Invariant {
             endOffset = append.getEndOffset();
         }
         return endOffset;
-    }
-
-    private void checkLookup(OffsetFound lookup, NavigableMap<Long, Acknowledged> appends) {
-        if (lookup.offset() > lookup.laterStartOffset()) {
-            for (Acknowledged append : appends.headMap(lookup.offset()).values()) {
-                require(append.payload().createMillis() < lookup.timeMillis(), "%s skips %s", lookup, append);
-            }
-        }
     }
 }

@@ -49,6 +49,7 @@ final class SimulatedCluster {
         }
     }
 
+    /** A request without a response; {@code tick} makes it unique. */
     private record PendingRequest(long tick, String name, SimulatedProcess process) {}
 
     private final Simulation simulation;

@@ -1,0 +1,258 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.simulator.SimulatedProcess;
+import io.epochstore.simulator.StoreFault;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Age retention and lookups by time while a clock is wrong, or after a machine was suspended. */
+class WrongClockTest {
+
+    @Test
+    void takeoverWhileTheStoreClockIsBehindCausesNoEarlyExpiry() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.await(first.setRetention(writer.segmentId(), new RetentionPolicy(300_000, 0)));
+            cluster.store.setClockSkew(Duration.ofDays(-1));
+            Container second = cluster.openContainer("b");
+            cluster.sleepMillis(600_000);
+            cluster.append(second, writer.newAppend(1, "data"));
+
+            cluster.store.setClockSkew(Duration.ZERO);
+            cluster.sleepMillis(120_000);
+
+            assertThat(cluster.readAll(second, writer)).isEqualTo("data");
+        });
+    }
+
+    @Test
+    void clockDisagreementPausesAgeRetention() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, new RetentionPolicy(300_000, 0));
+            cluster.append(container, writer.newAppend(1, "data"));
+
+            cluster.store.setClockSkew(Duration.ofDays(1));
+            cluster.sleepMillis(120_000);
+            assertThat(cluster.getStartOffset(container, writer)).isZero();
+            assertThat(container.getStatus().backlog().gc().retentionPaused()).isTrue();
+
+            cluster.store.setClockSkew(Duration.ZERO);
+            assertThat(cluster.getStartOffset(container, writer)).isZero();
+            cluster.sleepMillis(200_000);
+            assertThat(cluster.getStartOffset(container, writer)).isEqualTo(4);
+            assertThat(container.getStatus().backlog().gc().retentionPaused()).isFalse();
+        });
+    }
+
+    @Test
+    void appendCommittedWhileTheStoreClockIsBehindDoesNotExpireEarly() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, new RetentionPolicy(300_000, 0));
+            cluster.sleepMillis(600_000);
+            cluster.store.setClockSkew(Duration.ofDays(-1));
+            assertThat(cluster.getStartOffset(container, writer)).isZero();
+            cluster.append(container, writer.newAppend(1, "data"));
+
+            cluster.store.setClockSkew(Duration.ZERO);
+            cluster.sleepMillis(120_000);
+
+            assertThat(cluster.getStartOffset(container, writer)).isZero();
+        });
+    }
+
+    @Test
+    void epochStartedWithToleratedSkewExpiresNothingEarly() {
+        runScenario(cluster -> {
+            cluster.store.setClockSkew(Duration.ofSeconds(-25));
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, new RetentionPolicy(300_000, 0));
+            cluster.append(container, writer.newAppend(1, "data"));
+
+            cluster.store.setClockSkew(Duration.ZERO);
+            cluster.sleepMillis(295_000);
+
+            assertThat(cluster.getStartOffset(container, writer)).isZero();
+        });
+    }
+
+    @Test
+    void epochStartedWhileTheStoreClockIsBehindAgesItsAppendsFromTheCorrection() {
+        for (boolean takesOver : List.of(false, true)) {
+            runScenario(cluster -> {
+                Writer writer = cluster.createSegment(cluster.openContainer("a"), new RetentionPolicy(300_000, 0));
+                cluster.sleepMillis(600_000);
+                cluster.store.setClockSkew(Duration.ofDays(-1));
+                Container container = cluster.openContainer("b");
+                long appendMillis = cluster.simulation.getTimeMillis();
+                cluster.append(container, writer.newAppend(1, "data"));
+
+                cluster.store.setClockSkew(Duration.ZERO);
+                Container owner = takesOver ? cluster.openContainer("c") : container;
+                assertAgesFrom(appendMillis, cluster, owner, writer);
+            });
+        }
+    }
+
+    @Test
+    void intervalThatAnOwnerOpenedWithoutCommittingCoversTheCommitsOfItsSuccessor() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, new RetentionPolicy(300_000, 0));
+            cluster.sleepMillis(600_000);
+            cluster.setNodeClockSkew(Duration.ofDays(1));
+            cluster.injectFault(request -> request.key().contains("/log/"), TestCluster.TRANSIENT_FAILURE);
+            var _ = cluster.startAppend(first, writer.newAppend(1, "data"));
+            cluster.sleepMillis(2000);
+            first.close();
+            cluster.sleepMillis(2000);
+            cluster.clearFaults();
+            cluster.setNodeClockSkew(Duration.ZERO);
+            cluster.store.setClockSkew(Duration.ofDays(-1));
+
+            Container second = cluster.openContainer("b");
+            long appendMillis = cluster.simulation.getTimeMillis();
+            cluster.append(second, writer.newAppend(1, "data"));
+            cluster.store.setClockSkew(Duration.ZERO);
+
+            assertAgesFrom(appendMillis, cluster, second, writer);
+        });
+    }
+
+    /** To a node that was suspended for a day, both wall clocks jump by a day, each when it is next synchronized. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appendCommittedDirectlyAfterSuspensionDoesNotExpireEarly(boolean nodeClockJumpsFirst) {
+        runScenario(cluster -> {
+            Duration suspension = Duration.ofDays(1);
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, new RetentionPolicy(300_000, 0));
+            CompletableFuture<Void> release = cluster.holdCreates("a", "/log/");
+            cluster.setNodeClockSkew(nodeClockJumpsFirst ? suspension : Duration.ZERO);
+            CompletableFuture<Long> append = cluster.startAppend(container, writer.newAppend(1, "data"));
+            cluster.sleepMillis(500);
+            cluster.store.setClockSkew(nodeClockJumpsFirst ? Duration.ZERO : suspension);
+            release.complete(null);
+            cluster.await(append);
+            cluster.setNodeClockSkew(suspension);
+            cluster.store.setClockSkew(suspension);
+
+            cluster.sleepMillis(295_000);
+            assertThat(cluster.getStartOffset(container, writer)).isZero();
+            cluster.sleepMillis(35_000);
+            assertThat(cluster.getStartOffset(container, writer)).isEqualTo(4);
+        });
+    }
+
+    /** The last step of an append that its epoch completes before a takeover. */
+    enum LastStep {
+        STORED,
+        ACKNOWLEDGED,
+        CHECKPOINTED
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void appendAfterBothClocksStoodStillAgesFromItsCommit(LastStep lastStep) {
+        runScenario(cluster -> {
+            SimulatedProcess machine = cluster.simulation.startProcess("a");
+            Container first = cluster.openContainer(machine);
+            Writer writer = cluster.createSegment(first, new RetentionPolicy(300_000, 0));
+            suspendIdleMachine(cluster, machine);
+
+            var response = new CompletableFuture<Void>();
+            cluster.injectFault(request -> request.clientName().equals("a"), new StoreFault.HoldResponse(response));
+            long appendMillis = cluster.simulation.getTimeMillis();
+            CompletableFuture<Long> append = cluster.startAppend(first, writer.newAppend(1, "data"));
+            cluster.sleepMillis(500);
+            if (lastStep != LastStep.STORED) {
+                response.complete(null);
+                cluster.await(append);
+                assertThat(cluster.await(first.findOffset(writer.segmentId(), appendMillis)))
+                        .isZero();
+            }
+            if (lastStep == LastStep.CHECKPOINTED) {
+                cluster.await(first.checkpointNow());
+            }
+            first.close();
+            response.complete(null);
+
+            Container second = cluster.openContainer("b");
+            assertThat(cluster.await(second.findOffset(writer.segmentId(), appendMillis)))
+                    .isZero();
+            assertThat(cluster.readAll(second, writer)).isEqualTo("data");
+            assertThat(cluster.append(second, writer.newAppend(1, "data"))).isZero();
+            assertAgesFrom(appendMillis, cluster, second, writer);
+        });
+    }
+
+    @Test
+    void appendAfterSuspensionDoesNotExpireEarlyIfTheStoreClockIsBehind() {
+        runScenario(cluster -> {
+            SimulatedProcess machine = cluster.simulation.startProcess("a");
+            Container first = cluster.openContainer(machine);
+            Writer writer = cluster.createSegment(first, new RetentionPolicy(300_000, 0));
+            suspendIdleMachine(cluster, machine);
+            machine.setClockSkew(Duration.ZERO);
+            cluster.store.setClockSkew(Duration.ofDays(-2));
+
+            long appendMillis = cluster.simulation.getTimeMillis();
+            cluster.append(first, writer.newAppend(1, "data"));
+            first.close();
+            cluster.store.setClockSkew(Duration.ZERO);
+
+            assertAgesFrom(appendMillis, cluster, cluster.openContainer("b"), writer);
+        });
+    }
+
+    @Test
+    void lateTakeoverKeepsTheCommitTimesOfTheInheritedLog() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, "data"));
+            first.close();
+            long closeMillis = cluster.simulation.getTimeMillis();
+            cluster.sleepMillis(600_000);
+
+            Container second = cluster.openContainer("b");
+            cluster.await(second.checkpointNow());
+
+            assertThat(cluster.await(second.findOffset(writer.segmentId(), closeMillis)))
+                    .isEqualTo(4);
+        });
+    }
+
+    /** Suspends {@code machine} for a day, after its background work has ended, so that no response corrects its estimate. */
+    private static void suspendIdleMachine(TestCluster cluster, SimulatedProcess machine) {
+        cluster.sleepMillis(120_000);
+        machine.suspend();
+        cluster.sleepMillis(Duration.ofDays(1).toMillis());
+        machine.resume();
+    }
+
+    /** Asserts that lookups and 5 minutes of retention date a recent 4-byte append at most 30 s after {@code appendMillis}. */
+    private static void assertAgesFrom(long appendMillis, TestCluster cluster, Container owner, Writer writer) {
+        cluster.sleepMillis(295_000);
+        assertThat(cluster.getStartOffset(owner, writer)).isZero();
+        assertThat(cluster.await(owner.findOffset(writer.segmentId(), appendMillis)))
+                .isZero();
+        assertThat(cluster.await(owner.findOffset(writer.segmentId(), appendMillis + 30_000)))
+                .isEqualTo(4);
+        cluster.sleepMillis(35_000);
+        assertThat(cluster.getStartOffset(owner, writer)).isEqualTo(4);
+    }
+}
