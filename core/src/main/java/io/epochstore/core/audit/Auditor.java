@@ -99,8 +99,7 @@ public final class Auditor {
         if (!isDue(rotation.dueTimeMillis(), settings.auditRotationInterval())) {
             return rotation;
         }
-        // System chunks are collected within seconds, so a delayed duplicate PUT can re-create one without any
-        // takeover.
+        // System chunks are collected within seconds, so a delayed PUT can re-create one without a takeover.
         scanner.auditSystemSegments(getOwnEpoch());
         String cursor = auditRotationPage(rotation.listCursor());
         for (int pageCount = 1; pageCount < ROTATION_PAGES_PER_STEP && cursor != null; pageCount++) {

@@ -3,23 +3,17 @@ package io.epochstore.core.gc;
 import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.checkpoint.Urgency;
-import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Backoff;
-import io.epochstore.runtime.Clock;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Deletes durably marked chunks, and then removes their marks. No other code deletes a chunk. Thread-safe.
  *
- * <p>It has one DELETE request in flight, whose size and time the node's {@link DeletionPacer} sets. At the first failure
- * it records the confirmed deletions and backs off.
+ * <p>After a failure, it records the confirmed deletions and backs off.
  */
 public final class Collector {
     /** Ends {@link #collectAll} on a container whose appends keep producing garbage. */
@@ -31,12 +25,9 @@ public final class Collector {
     /** Constant, because an exponential backoff would let one failed key in every request stall the collector. */
     private static final Duration PARTIAL_FAILURE_DELAY = Duration.ofSeconds(2);
 
-    /** Makes a paced batch record its progress, which a takeover would discard. */
-    private static final Duration MAX_BATCH_DURATION = Duration.ofSeconds(5);
-
     private final MaintenanceContext context;
     private final GcSettings settings;
-    private final DeletionPacer pacer;
+    private final PacedDeleter deleter;
     private final MaintenanceLoop loop;
     private final AtomicLong collectedCount = new AtomicLong();
     private volatile GarbageBacklog backlog = GarbageBacklog.EMPTY;
@@ -45,19 +36,18 @@ public final class Collector {
     private long nextSequence;
 
     private enum BatchResult {
+        /** There were no marks. */
         EMPTY,
-        PARTIAL,
-        /** The batch did not cover all marks. */
+        /** The batch covered the last mark. */
+        LAST,
+        /** Further marks follow the batch. */
         FULL
     }
-
-    /** A batch is {@code complete} if repeating it would delete no further key. */
-    private record DeletionOutcome(boolean complete, Optional<ObjectStoreException> failure) {}
 
     public Collector(MaintenanceContext context, GcSettings settings, DeletionPacer pacer) {
         this.context = context;
         this.settings = settings;
-        this.pacer = pacer;
+        this.deleter = new PacedDeleter(context, pacer);
         this.loop = new MaintenanceLoop("collection", context);
     }
 
@@ -125,21 +115,19 @@ public final class Collector {
             nextSequence = 0;
             return BatchResult.EMPTY;
         }
-        // Recording a batch itself adds journal records and table chunks, which a small limit would never catch up
-        // with.
+        // Recording a batch adds journal records and table chunks, with which a small limit would never catch up.
         int maxJournalKeys = Math.max(settings.batchSize(), ObjectStore.MAX_DELETE_KEYS);
         DeletionBatch batch = context.host()
                 .readDurable(version ->
                         DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, settings.batchSize()));
         boolean hasMoreRows = batch.rows().size() == settings.batchSize();
-        Set<String> deletedKeys = new HashSet<>();
-        DeletionOutcome outcome = deleteKeys(batch.formatKeys(), deletedKeys);
+        PacedDeleter.Outcome outcome = deleter.deleteKeys(batch.formatKeys());
         Optional<ObjectStoreException> failure = outcome.failure();
         boolean full = !outcome.complete() || hasMoreRows || batch.journalKeys().size() == maxJournalKeys;
         if (outcome.complete()) {
             nextSequence = hasMoreRows ? batch.rows().getLast().sequence() + 1 : 0;
         }
-        DeletionBatch deleted = batch.retainKeys(deletedKeys);
+        DeletionBatch deleted = batch.retainKeys(outcome.deletedKeys());
         if (!deleted.isEmpty()) {
             collectedCount.addAndGet(
                     deleted.journalKeys().size() + (long) deleted.rows().size());
@@ -150,41 +138,7 @@ public final class Collector {
         if (failure.isPresent()) {
             throw failure.get();
         }
-        return full ? BatchResult.FULL : BatchResult.PARTIAL;
-    }
-
-    /** Adds the confirmed keys to {@code deletedKeys}. Stops at a retryable failure, but continues after a rejected key. */
-    private DeletionOutcome deleteKeys(List<String> keys, Set<String> deletedKeys) {
-        Optional<ObjectStoreException> lastFailure = Optional.empty();
-        Clock clock = context.environment().clock();
-        long startNanos = clock.nanoTime();
-        int sentCount = 0;
-        while (sentCount < keys.size() && clock.nanoTime() - startNanos < MAX_BATCH_DURATION.toNanos()) {
-            DeletionPacer.Permit permit = pacer.reserveRequest(keys.size() - sentCount);
-            if (permit.delay().isPositive()) {
-                context.getScheduler().sleep(permit.delay());
-            }
-            List<String> request = keys.subList(sentCount, sentCount + permit.keyCount());
-            sentCount += request.size();
-            DeleteResult result;
-            try {
-                result = context.store().objects().delete(request);
-            } catch (ObjectStoreException failure) {
-                return new DeletionOutcome(!failure.isRetryable(), Optional.of(failure));
-            }
-            deletedKeys.addAll(result.deletedKeys());
-            if (!result.failures().isEmpty()) {
-                DeleteResult.Failure first = result.failures().getFirst();
-                lastFailure = Optional.of(new ObjectStoreException(
-                        first.kind(),
-                        "%d of %d deletions failed, first %s: %s"
-                                .formatted(result.failures().size(), request.size(), first.key(), first.message())));
-                if (lastFailure.get().isRetryable()) {
-                    return new DeletionOutcome(false, lastFailure);
-                }
-            }
-        }
-        return new DeletionOutcome(sentCount == keys.size(), lastFailure);
+        return full ? BatchResult.FULL : BatchResult.LAST;
     }
 
     /** Measures the backlog that {@link #getBacklog} reports. Blocks. */

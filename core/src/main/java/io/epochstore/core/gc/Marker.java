@@ -87,7 +87,7 @@ public final class Marker {
         if (segmentIds.isEmpty()) {
             return false;
         }
-        int expectedCount = context.host().readDurable(version -> runDryRun(version.metadata(), segmentIds));
+        int expectedCount = context.host().readDurable(version -> prefetchByDryRun(version.metadata(), segmentIds));
         boolean fullPage = segmentIds.size() == MAX_BATCH_SEGMENTS;
         Urgency urgency = fullPage || expectedCount < segmentIds.size() ? Urgency.IMMEDIATE : Urgency.NEXT_CHECKPOINT;
         var finishedCount = new AtomicInteger();
@@ -105,7 +105,7 @@ public final class Marker {
     }
 
     /** Marks in a batch that is discarded. That fills the block cache: a table read in the transaction delays checkpoints. */
-    private int runDryRun(MetadataView rows, List<Long> segmentIds) {
+    private int prefetchByDryRun(MetadataView rows, List<Long> segmentIds) {
         context.lookUpInParallel(
                 "marking-prefetch",
                 segmentIds,
