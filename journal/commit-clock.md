@@ -52,3 +52,43 @@ estimate is the last `Date` header plus the monotonic clock.
 
 A wrong guess: compaction predicts expiry without the intervals, and so seemed to keep packs for as long as one is open. A
 test showed that the maximum pack age already bounds that.
+
+## Closing the window after a suspension
+
+That choice left two faults. An epoch could end before the publication, and `StripedObjectStore` read only the first bucket's
+estimate, which the log PUT's response need not correct. No check by the owner alone suffices: a chunk can be stored without
+a response, and a successor then acknowledges the retry as a duplicate. Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| Make the interval durable before the acknowledgement | Misses that duplicate. |
+| Treat an inherited log with commits as suspect until the takeover | A permanent row for nearly every takeover, and up to 15 s of commits lose their times. |
+| Give inherited chunks the takeover's time in the tables | No rows, but times in the tables could exceed those of later headers. An earlier build would then write decreasing times. |
+| Compare each chunk's commit time with the store's time of its creation, and write the interval in its checkpoint | Chosen. An owner has the PUT's `Date`, and a successor the header GET's `Last-Modified`. No request is added. |
+
+Retention and writer expiry see a commit only after its checkpoint, and a lookup asks the live chunk, so there is no window.
+When a chunk is written, either the node's clock is right, and the time is not early or lies in a durable open interval; or
+the store's is right, and the creation time bounds it.
+
+That made `CommitClock`'s anchor, extrapolation and jump detection redundant, and `CommitClockTest` with them. A commit time is
+now the later clock, and the 30 s rule applies to every write instead of the epoch's start.
+
+The cost: a PUT that takes over 2 s also adds a row, at most one for each checkpoint, and rows are never removed. Subtracting
+the measured latency would avoid that, but a slow response would then hide a suspension of the same length. The row also
+gives an append that waited through an outage its full retention. Expiry's margin rose from 2 to 3 s.
+
+`StoreClock` had a related fault: a response from before the suspension could arrive after a newer one and lower the estimate again.
+
+A third of the simulation's seeds now suspend machines, and a client's estimate stays early until its next response.
+
+| Simulation | First failing seed of `trust-inherited-commit-time` | Of `trust-own-commit-time` |
+|---|---|---|
+| Suspensions | None in 600 | None in 600 |
+| And the read-back looks up the creation times of appends | 43 | 939 |
+| And a resumed node's first requests are delayed | 1 | 155 |
+
+With the previous `core`, 3 of 1,000 seeds fail, and so do the four suspension cases added to `WrongClockTest`.
+
+The first version had a bug that 1,600 runs missed; an unrelated mutant changed the schedule and showed it. An interval now
+starts at the store's time, so one without commits can start above the last commit time, and a successor's opening left that
+start unchanged. Opening now lowers it. With about ten times the clock steps, 3,000 seeds then had no early time.
