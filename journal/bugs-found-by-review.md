@@ -54,3 +54,44 @@ classifying each marked chunk is quadratic. That range holds 34 full chunks, so 
 
 The tests derived from other systems' reports found no wrong answer. Nor did the damage matrix, apart from two errors in
 the test itself: it assumed a second pack to swap with, and it forbade replacing a lost seal with a new one.
+
+## Review of the changes since eb8712b
+
+The review covered duplicate offsets, sliced publications, the commit clock, the stored retention pause, send budgets, the HTTP
+transport, the controller, handoffs and name versions. It found no loss, wrong answer, leak or hang that they introduce.
+
+### A stalled simulation
+
+Seed 1218 of b027f78 and seed 104,896 of f3bcb2c never finished answering requests. The first guess, a read that keeps its budget,
+was wrong: no request was unanswered and no task was blocked. A writer's row had expired while its owner cached it. Since 495433f
+the cache holds no offsets, so a retry got `SEQUENCE_TOO_OLD`, and the simulated writer repeated it forever. That answer is true, and
+the Java client takes it as success with an unknown offset. The simulated writer now does too, and `OnlyIdleWritersExpire` requires
+such an append to be idle and truncated. That check fails at seed 1 if `DuplicateLookup` skips the log, the tables or a row's first offset.
+
+### Upgrade and rollback
+
+Commits eb8712b and 20ef888 each ran 100 seeds, and copied their stores at sampled deletions: 338 and 300 copies. Both commits then
+ran `fsck`, a takeover, reads, lookups by time, a checkpoint, compaction, collection and an audit on every copy. All segments and bytes
+agreed, and no final `fsck` had a finding. One lookup by time differed before the checkpoint, by an earlier offset on the newer
+commit, which skips nothing; its cause was not traced. A first run, whose clock started before the copies' commit times, had 48
+differing series of lookups.
+
+### Tests that fail without their fixes
+
+| Removed | Failing tests |
+|---|---:|
+| Retries of the bucket checks | 1 |
+| Refusal of an unreadable bucket setting | 1 |
+| The versioning check | 5 |
+| The check of `NewerNoncurrentVersions` | 1 |
+| The check of archive tiers | 1 |
+| The exit code after a failed write to standard output | 1 |
+
+### Left as it is
+
+Both were found by reading, and not reproduced.
+
+- The stored retention pause is ordered by its update count. After a rollback to a build that does not store it, a loss of
+  ZooKeeper's data restarts that count. A pause made then loses to an earlier, stored resumption at the next upgrade. Letting every
+  pause win would let a member's outdated view undo a resumption.
+- If all nodes fail and only nodes with other ids start, the election waits for the controller's session to expire, about 6 s.
