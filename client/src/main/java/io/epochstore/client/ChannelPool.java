@@ -20,7 +20,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC channel of each connection. Confined to the event loop. */
@@ -37,13 +40,27 @@ final class ChannelPool implements AutoCloseable {
     /** Netty would wait 30 s for an address that no longer exists. This allows two retransmissions of the SYN. */
     private static final int CONNECT_TIMEOUT_MILLIS = 4000;
 
+    /** Covers the TCP, proxy, TLS and HTTP/2 handshakes together. */
+    private static final long HANDSHAKE_TIMEOUT_SECONDS = 15;
+
     private static final long KEEPALIVE_SECONDS = 15;
 
     private final ChannelCredentials credentials;
     private final Map<Connection, ChannelEntry> channels = new HashMap<>();
     private final @Nullable InetSocketAddress proxy;
+    private final Executor handshakeTimer;
 
     ChannelPool(ChannelCredentials credentials, @Nullable InetSocketAddress proxy) {
+        this(
+                credentials,
+                proxy,
+                CompletableFuture.delayedExecutor(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, Runnable::run));
+    }
+
+    /** {@code handshakeTimer} runs each task after the handshake timeout, on any thread. */
+    @VisibleForTesting
+    ChannelPool(ChannelCredentials credentials, @Nullable InetSocketAddress proxy, Executor handshakeTimer) {
+        this.handshakeTimer = handshakeTimer;
         this.credentials = credentials;
         this.proxy = proxy;
     }
@@ -52,7 +69,13 @@ final class ChannelPool implements AutoCloseable {
     void retainConnections(Set<String> addresses) {
         for (Connection key : List.copyOf(channels.keySet())) {
             if (!addresses.contains(key.address())) {
-                requireNonNull(channels.remove(key)).channel().shutdown();
+                ManagedChannel channel = requireNonNull(channels.remove(key)).channel();
+                // The handshake timeout has no effect on a channel that is shut down.
+                if (channel.getState(false) == ConnectivityState.CONNECTING) {
+                    channel.shutdownNow();
+                } else {
+                    channel.shutdown();
+                }
             }
         }
     }
@@ -77,11 +100,36 @@ final class ChannelPool implements AutoCloseable {
                 entry.channel().shutdown();
             }
         }
-        return channels.computeIfAbsent(
-                        key,
-                        absentKey -> new ChannelEntry(
-                                configureChannel(absentKey.address()).build(), System.nanoTime()))
-                .channel();
+        return channels.computeIfAbsent(key, this::openChannel).channel();
+    }
+
+    private ChannelEntry openChannel(Connection key) {
+        ManagedChannel channel = configureChannel(key.address()).build();
+        enforceHandshakeTimeout(channel);
+        return new ChannelEntry(channel, System.nanoTime());
+    }
+
+    /**
+     * gRPC waits without limit for a node that accepted the TCP connection and then lost power, since keepalive starts only
+     * after the handshake. Entering idle closes that socket, and the waiting calls start another connection. Thread-safe.
+     */
+    private void enforceHandshakeTimeout(ManagedChannel channel) {
+        ConnectivityState state = channel.getState(false);
+        if (state == ConnectivityState.SHUTDOWN) {
+            return;
+        }
+        var stateChanged = new AtomicBoolean();
+        channel.notifyWhenStateChanged(state, () -> {
+            stateChanged.set(true);
+            enforceHandshakeTimeout(channel);
+        });
+        if (state == ConnectivityState.CONNECTING) {
+            handshakeTimer.execute(() -> {
+                if (!stateChanged.get()) {
+                    channel.enterIdle();
+                }
+            });
+        }
     }
 
     @VisibleForTesting
