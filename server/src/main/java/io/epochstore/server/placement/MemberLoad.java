@@ -37,6 +37,10 @@ final class MemberLoad {
         return uptime;
     }
 
+    boolean isWarm() {
+        return uptime.compareTo(Uptime.COLD) < 0;
+    }
+
     boolean isStarting() {
         return uptime == Uptime.STARTING;
     }

@@ -98,11 +98,25 @@ public final class Placement {
 
     private boolean assignUnownedContainers() {
         List<ContainerPlacement> unowned = selectByDescendingLoad(container -> container.owner() == NO_MEMBER);
+        if (unowned.isEmpty()) {
+            return false;
+        }
+        penalizeColdMembers();
         for (ContainerPlacement container : unowned) {
             MemberLoad destination = selectDestination(container);
             addToMember(container.withOwner(destination.getMember()), destination);
         }
-        return !unowned.isEmpty();
+        return true;
+    }
+
+    /** A new process has the least load and the slowest takeovers. It gets no larger share of a failover than a warm one. */
+    private void penalizeColdMembers() {
+        double minWarmLoad = destinations.values().stream()
+                .filter(MemberLoad::isWarm)
+                .mapToDouble(MemberLoad::getMeasuredLoad)
+                .min()
+                .orElse(0);
+        destinations.values().forEach(member -> member.addPenalty(Math.max(0, minWarmLoad - member.getLoad())));
     }
 
     private void drainMembers() {

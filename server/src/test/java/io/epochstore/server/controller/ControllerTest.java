@@ -141,12 +141,13 @@ class ControllerTest extends ControllerFixture {
     }
 
     @Test
-    void startingMemberReceivesFailover() {
+    void newMemberReceivesOnlyEqualShareOfFailover() {
+        runForSeconds(30);
         registerMember(4, "node-4");
         failures.put(2L, PeerHealth.Missing.REFUSED);
         runStep();
 
-        assertThat(countContainers(4)).isEqualTo(4);
+        assertThat(List.of(1L, 3L, 4L)).map(this::countContainers).containsExactly(6L, 5L, 1L);
     }
 
     @Test
