@@ -76,7 +76,11 @@ final class MembershipPolicy {
             if (health.equals(PeerHealth.Missing.SILENT)) {
                 silences.recordSuspicion(member, nowNanos);
             } else if (health instanceof PeerHealth.Alive(Heartbeat heartbeat)) {
-                silences.recordRecovery(member, nowNanos);
+                // A silence that the controller did not act on may be this member's own overload, as when a new
+                // standby opens its connections. It must not damp the failovers of the whole cluster after an election.
+                if (assignment.getController() == selfIncarnation || !entry.getLive()) {
+                    silences.recordRecovery(member, nowNanos);
+                }
                 if (heartbeat.getStoreHealth() != StoreHealth.UNREACHABLE) {
                     storeFailures.recordRecovery(member, nowNanos);
                 } else if (Connectivity.measure(assignment.getMembersList(), peers)

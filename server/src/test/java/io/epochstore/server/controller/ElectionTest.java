@@ -2,6 +2,7 @@ package io.epochstore.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.heartbeat.FailureDetector;
 import io.epochstore.server.heartbeat.HeartbeatTransport;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ElectionTest extends ControllerFixture {
     @Test
@@ -110,6 +113,26 @@ class ElectionTest extends ControllerFixture {
 
         assertThat(listConnectionsOfFirstTick(1)).hasSize(16).startsWith(200L);
         assertThat(listConnectionsOfFirstTick(200)).hasSize(64);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void silencesThatStandbyObservedCauseDampingOnlyIfControllerFailedMemberOver(boolean failedOver) {
+        controller = new Controller(3);
+        Assignment.Builder next = assignment.toBuilder();
+        next.getMembersBuilder(1).setLive(!failedOver);
+        assignment = next.build();
+        for (int silence = 0; silence < 2; silence++) {
+            failures.put(2L, PeerHealth.Missing.SILENT);
+            assertThat(mayClaimWithinSeconds(1)).isFalse();
+            failures.clear();
+            assertThat(mayClaimWithinSeconds(1)).isFalse();
+        }
+
+        failures.put(1L, PeerHealth.Missing.SILENT);
+        assertThat(mayClaimWithinSeconds(0)).isEqualTo(!failedOver);
+        runStep();
+        assertThat(assignment.getSilenceFailoverDamped()).isEqualTo(failedOver);
     }
 
     private List<Long> listConnectionsOfFirstTick(long self) {
