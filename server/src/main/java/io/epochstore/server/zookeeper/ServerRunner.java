@@ -1,12 +1,18 @@
 package io.epochstore.server.zookeeper;
 
+import java.io.File;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ServerConfig;
 import org.apache.zookeeper.server.ZooKeeperServerMain;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.SnapStream;
+import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
@@ -54,6 +60,7 @@ final class ServerRunner {
         var snapshotPurger = new DatadirCleanupManager(
                 config.getDataDir(), config.getDataLogDir(), config.getSnapRetainCount(), config.getPurgeInterval());
         try {
+            restoreInitialSnapshot();
             snapshotPurger.start();
             if (config.isDistributed()) {
                 ensembleMember.runFromConfig(config);
@@ -70,6 +77,23 @@ final class ServerRunner {
             stopServer();
         } finally {
             snapshotPurger.shutdown();
+        }
+    }
+
+    /**
+     * ZooKeeper syncs its log but not its first snapshot, and does not start if a power loss has truncated that file.
+     * Its content is always the empty tree, and no log is purged while it exists, so it can be written again.
+     */
+    private void restoreInitialSnapshot() throws IOException {
+        var storage = new FileTxnSnapLog(config.getDataLogDir(), config.getDataDir());
+        try {
+            var snapshot = new File(storage.getSnapDir(), Util.makeSnapshotName(0));
+            if (snapshot.exists() && !SnapStream.isValidSnapshot(snapshot)) {
+                LOG.warn("Restoring the truncated snapshot {}", snapshot);
+                storage.save(new DataTree(), new ConcurrentHashMap<>(), /* syncSnap= */ true);
+            }
+        } finally {
+            storage.close();
         }
     }
 

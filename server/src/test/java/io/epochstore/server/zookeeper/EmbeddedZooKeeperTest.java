@@ -1,5 +1,6 @@
 package io.epochstore.server.zookeeper;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -11,6 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryNTimes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +53,27 @@ class EmbeddedZooKeeperTest {
         server.close();
 
         assertThatCode(server::awaitTermination).doesNotThrowAnyException();
+    }
+
+    @Test
+    void logIsReplayedAfterPowerLossTruncatedInitialSnapshot() throws Exception {
+        try (EmbeddedZooKeeper server = startStandalone(EPHEMERAL_ADDRESS, "server");
+                CuratorFramework client = startClient(server)) {
+            client.create().forPath("/znode", new byte[] {7});
+        }
+        Files.write(directory.resolve("server/data/version-2/snapshot.0"), new byte[0]);
+
+        try (EmbeddedZooKeeper server = startStandalone(EPHEMERAL_ADDRESS, "server");
+                CuratorFramework client = startClient(server)) {
+            assertThat(client.getData().forPath("/znode")).containsExactly(7);
+        }
+    }
+
+    private static CuratorFramework startClient(EmbeddedZooKeeper server) {
+        CuratorFramework client =
+                CuratorFrameworkFactory.newClient(server.getAddress().toString(), new RetryNTimes(0, 0));
+        client.start();
+        return client;
     }
 
     private void assertCorruptSnapshotIsReported(Ensemble ensemble) throws IOException {
