@@ -68,6 +68,13 @@ the cache holds no offsets, so a retry got `SEQUENCE_TOO_OLD`, and the simulated
 the Java client takes it as success with an unknown offset. The simulated writer now does too, and `OnlyIdleWritersExpire` requires
 such an append to be idle and truncated. That check fails at seed 1 if `DuplicateLookup` skips the log, the tables or a row's first offset.
 
+### A requested collection that ended early
+
+In seed 105,490 of f3bcb2c, a marked segment chunk outlived a requested collection and audit. This bug is older than the changes.
+`collectAll` ended eight batches after it had deleted as many keys as were marked at its start. Each batch also makes table chunks
+garbage, and those counted: of 151 rows, about 50 remained. Background collection would have deleted them. It now ends when the marks
+that existed at its start are gone, in the journal and then in the tables. `requestedCollectionDeletesABacklogOfManyBatches` failed before the fix.
+
 ### Upgrade and rollback
 
 Commits eb8712b and 20ef888 each ran 100 seeds, and copied their stores at sampled deletions: 338 and 300 copies. Both commits then

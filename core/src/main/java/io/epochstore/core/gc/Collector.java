@@ -1,14 +1,19 @@
 package io.epochstore.core.gc;
 
+import io.epochstore.core.checkpoint.DurableVersion;
 import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.checkpoint.Urgency;
+import io.epochstore.core.journal.GarbageRange;
+import io.epochstore.core.metadata.Counter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Backoff;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * Deletes durably marked chunks, and then removes their marks. No other code deletes a chunk. Thread-safe.
@@ -62,12 +67,13 @@ public final class Collector {
      */
     public void collectAll() {
         loop.runExclusively(() -> {
-            long endCount = collectedCount.get() + updateBacklog().chunkCount();
+            nextSequence = 0;
+            // The journal comes first, because its marks can move to the tables.
+            collectCurrentJournalMarks();
+            collectCurrentTableMarks();
             int followUpCount = 0;
             while (followUpCount < MAX_FOLLOW_UP_BATCHES && collectBatchWithRetries() != BatchResult.EMPTY) {
-                if (collectedCount.get() >= endCount) {
-                    followUpCount++;
-                }
+                followUpCount++;
             }
         });
     }
@@ -89,6 +95,25 @@ public final class Collector {
                 throw failure;
             }
             return PARTIAL_FAILURE_DELAY;
+        }
+    }
+
+    private void collectCurrentJournalMarks() {
+        List<GarbageRange> ranges = context.host().getDurableVersion().journal().garbage();
+        collectWhile(
+                version -> ranges.stream().flatMap(GarbageRange::streamKeys).anyMatch(version.journal()::isMarked));
+    }
+
+    private void collectCurrentTableMarks() {
+        long endSequence =
+                context.host().readDurable(version -> version.metadata().getCounter(Counter.GARBAGE_TAIL));
+        collectWhile(
+                version -> version.metadata().scanGarbage().limit(1).anyMatch(row -> row.sequence() < endSequence));
+    }
+
+    private void collectWhile(Predicate<DurableVersion> hasMarks) {
+        while (context.host().readDurable(hasMarks::test)) {
+            collectBatchWithRetries();
         }
     }
 

@@ -52,6 +52,22 @@ class CollectionTest {
     }
 
     @Test
+    void requestedCollectionDeletesABacklogOfManyBatches() {
+        runScenario(SMALL_BATCHES, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = writeChunks(cluster, container, 400);
+            injectDeleteFault(cluster, new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT));
+            cluster.await(container.deleteSegment(writer.segmentId()));
+            cluster.sleepMillis(120_000);
+            injectDeleteFault(cluster, new StoreFault.None());
+
+            cluster.await(container.collectNow());
+
+            assertThat(cluster.findKeys("/segment/")).isEmpty();
+        });
+    }
+
+    @Test
     void deletionResumesAfterCrashesAndSparesTheRecreatedName() {
         runScenario(SMALL_BATCHES, cluster -> {
             Container container = cluster.openContainer("a");
