@@ -165,3 +165,81 @@ run does not show that the same interleaving now passes.
 
 The 51 s were the backlog of one container, which changed owners five times meanwhile. Restarts took about 25 s, so at times one
 node with 128 MiB served all six containers. CPU starvation is the probable cause; no experiment isolated it.
+
+## The check on real machines
+
+The author of this check wrote none of the product. The machines' processors and tunnelled network vary in speed, so the times
+below are not performance figures.
+
+### Promises
+
+The list comes from the product's requirements, the README and the manual. Promises that
+[guarantees.md](../docs/guarantees.md) already mapped to a check are not repeated.
+
+| Promise | Gap | Now |
+|---|---|---|
+| One wrong clock or a suspension removes nothing early, and expiry resumes | No clock faults | `verify retention`; stepped machine clocks |
+| Retention removes no byte before its age | 3 s of tolerance | None |
+| Retention splits no append; a replaced limit has no effect, even through a delayed request | Any earlier limit excused a truncation, and limits never changed | `TruncationIsExact`; limits alternate |
+| An acknowledged pause of retention survives ZooKeeper's data loss | Unchecked | `PausedRetentionRemovesNothing` |
+| A create applies at most once | Unchecked | `CreatesApplyAtMostOnce` |
+| A node keeps the offsets of 4,096 unacknowledged appends | 1 batch in 500, which also needed a failure; `SEQUENCE_EXPIRED` was accepted | A raw writer resends from a full window in every run |
+| Listings omit deleted segments; a read respects its maximum length; a lookup by time is at most the length | Unchecked | Added to the existing checks |
+| Valid requests get no `INTERNAL` error | It counted as an unknown outcome | A violation for raw calls |
+| A rolling upgrade and a rollback lose nothing | By hand on one machine | Part of each run below |
+| Memory is bounded for writers that acknowledge nothing | Unchecked | One experiment, below |
+| Writer expiry, TLS, access control, unsafe bucket settings | | Only the product's own tests |
+
+### Checks of single fixes
+
+| Experiment | On eb8712b | After the fix |
+|---|---|---|
+| `verify retention`, seeds 21001 and 21003 | 3 violations: the pause was lost | 0 in 753,782 entries (48697e6) |
+| Its suspensions alone, with delayed responses, seed 21002 | 705 early truncations and 15 skipping lookups were observed | Part of the run above |
+| Suspensions that the owner survives, 30 random clock steps with kills, and an interval that ends before its start; seed 21004 | | 0 in 1,004,660 entries (48697e6) |
+| 16,000 raw writers with 4,095 unacknowledged appends each, on one default node, with resends before and after SIGKILL | `OutOfMemoryError` below 8,000 writers, and again after the restart | Original offsets; at most 157 MB of heap after a full collection (9c3c771) |
+
+The first `verify retention` missed the suspension defect on eb8712b. With the store's responses delayed by 1.5 s, so that the
+owner commits before it learns the time, it found it. Neither passing run noticed the defect that d482293 fixed; the simulation did.
+
+Reading the at-most-once create showed that a retry can be refused although its first attempt had applied, if the segment was deleted
+in between. The documented meaning of a refusal was narrowed to segments that still exist, and the checks follow that.
+
+### Method
+
+Sixteen virtual machines had 49 cores: six nodes with default settings and 3 cores each, three ZooKeeper servers, four emulators with one
+bucket each on disk, two generators and the recorders. There were 24 containers. `bench load` of eb8712b offered 75 MB/s to 3,000
+segments, with churn, readers and 45 s of retention. The new build recorded 14 segments throughout, and eb8712b six for 300 s.
+
+| Seconds | Faults |
+|---|---|
+| Throughout | A move about every 10 s. About every 18 s, one bucket gives errors, loses responses, cuts reads short or delays one node's writes |
+| 35 to 180 | A rolling upgrade from eb8712b with one SIGKILL and one rollback. Meanwhile a 30 s pause with another node's power loss, and a partition of two nodes with an emulator's power loss |
+| 190 to 245 | Five nodes' clocks are wrong by 20 s to 12 h, in both directions. Meanwhile two power losses and a 30 s pause |
+| 262 to 287 | The store's clocks are 5 h behind, with a node's power loss |
+| 298 to 354 | Two one-way partitions, while one node has 5% packet loss, duplication and reordering |
+| 360 to 448 | Two ZooKeeper servers and a node lose power. Then ZooKeeper is erased, and a node is paused for 30 or 40 s |
+| 460 to 545 | All emulators and a node lose power. A node's machine is destroyed and replaced |
+| 570 to 595 | One bucket's clock is 4 h ahead, with a node's power loss |
+| After 600, from run 3 on | Three nodes are restarted, paused, partitioned from the recorders, and lose power |
+
+Afterwards all nodes were killed, ZooKeeper was erased and the emulators lost power. New processes served the read-backs, and `fsck`
+read every retained byte. The limit of a call was 30 s, less the scheduled downtime of ZooKeeper; the store's downtime was not subtracted.
+
+### Failures
+
+**Run 1: the latency check was wrong.** A subscription caught up over 646 MB in 31.5 s while no machine fault was active. The check timed
+a transfer of unbounded size as one call. It now limits each stall to 30 s, and the whole to 30 s for each 256 MB. A second
+review agreed, and noted that this is looser above 256 MB. Another subscription read 608 MB in 15.6 s; the difference is unexplained.
+
+**Run 2: appends hung until their 120 s timeout (fixed in 4875336).** One of a client's bulk connections to one node carried nothing from
+that node's power loss to the end of the run. gRPC waits without limit for the server's HTTP/2 settings, and its keepalive starts only
+after them. A power loss alone did not reproduce it; a pause, a partition and then a power loss did. `ss` then showed sockets that had sent
+their 70-byte preface and received nothing for 67 s. eb8712b hangs in the same way on a silent listener. A wrong guess was that a pause alone caused it.
+
+**Run 2: ZooKeeper did not restart after a power loss (fixed in c8180b5).** Both servers exited with "No snapshot found, but there are log
+entries", because ZooKeeper does not sync its first snapshot. Nothing failed over for 46 s, until the data was erased. One server had
+failed likewise in run 1, unnoticed, since the other restored the quorum.
+
+**Run 1: failover overloaded a cold node (changed in 26d64f2).** A node that had been live for 3 to 10 s got five of the eleven containers
+of two failed nodes. Its takeovers took 2.3 to 5.7 s, against 0.3 to 0.5 s elsewhere, and appends stalled for 16.7 s.
