@@ -76,3 +76,21 @@ A node whose inbound link alone is slow has fast commits, and is not detected.
   its heartbeats. It now opens 64 a tick, and the one run since then passed. In that run, the controller's silence stalled
   appends for 6.3 s, against 3.2 s before all these changes.
 - 60 processes on one machine showed one fault: the exit of every drained node was logged as a failover.
+
+## The slow failover of a silent controller
+
+The 6.3 s above did not recur on the same rules: 1.7 s with 100 nodes and 1.9 s with 600. Further runs with 500 and 600 nodes
+showed three mechanisms. We have no log of the original run, so we cannot say which one it was.
+
+| Mechanism | Evidence | Change |
+|---|---|---|
+| A standby counted suspicions that only it had, probably because it was overloaded. It then delayed its claim, and damped the cluster once elected | After a rolling restart without any failover, a new controller published damping. Silences took 17.4 and 16.9 s | A standby counts a recovery only if the controller had failed that member over |
+| A member that monitors only the controller is never in the minority. When isolated, it replaced the healthy controller, and the 2 s between claims then delayed the standbys | One silence took 5.9 s and 18 takeovers for 9 containers | It waits 2 s longer, so the controller fails it over first |
+| A new standby opens its connections during the failover that promoted it | 64 connections took up to 1.9 s of its heartbeat thread. On three shared cores, appends resumed 2.2 s after the claim, 4.9 s in total | 16 a tick, the controller's first |
+
+The first was found by a run that already had the other two changes. With all three, one run with 600 nodes, at a load average of 58 to 113,
+took 1.8 s for the controller and 2.2 s for a node. One node was still falsely suspected during its cold start. No change was measured alone, and
+`harness/congested-network` was not run again. The rules that the controller applies to its own suspicions are unchanged.
+
+When one of these runs exhausted its file descriptors, the controller changed 35 times. Any failed connection counts as a refusal, and a
+member that had been failed over could claim at once. It now waits until the controller has no session, or its node id has registered again.

@@ -41,7 +41,7 @@ other files from earlier versions), and the issues named.
 | Clients reconnect to a server that lost its data | `ZooKeeperServer` | Holds, after the session timeout: the server refuses a client that has seen a later transaction |
 | A write that loses its connection may have been applied | `ClientCnxn` | Holds: nothing is retried blindly, all znodes are read again, and the revision identifies the content |
 | Watches can be lost with a session | `ClientCnxn` | Holds: every change of the connection's state reads all znodes again |
-| A read after Curator's `sync` is current | `SyncBuilderImpl` | **Wrong** if the sync fails, which Curator does not report. The node now calls ZooKeeper's blocking `sync`. It could only cause a needless takeover, and has no test |
+| A read after Curator's `sync` is current | `SyncBuilderImpl` | **Wrong** if the sync fails, which Curator does not report. The node now calls ZooKeeper's blocking `sync`. It could only cause a needless takeover. `CoordinatorTest.failedSyncIsReported` fails with Curator's |
 | The assignment fits in a request of 1 MB | `NIOServerCnxn`, `CoordinatorTest` | **Wrong** for the 65,536 containers that `format` accepted: the write ended in `ConnectionLoss`. The limit is now 16,384 |
 | A 6 s session is granted | `ZooKeeperServer` | Holds for a `tickTime` of 300 to 3,000 ms |
 | Server names are resolved again | `StaticHostProvider` | Holds |

@@ -99,7 +99,7 @@ Code and machines both changed between runs, so no difference below belongs to o
 
 ### Open problems
 
-- Handoffs to a node in its first seconds. Untried: delay them until its compiler is idle. The median planned stall, 509 ms, is also above the p99 target.
+- Handoffs to a node in its first seconds. They are [now delayed](handoff-latency.md#delaying-the-first-handoff), which has not run on the fleet. The median planned stall, 509 ms, is also above the p99 target.
 - A slow bucket seems to limit all containers, and at 60 nodes overload then lowers throughput from 98 to 84 MB/s a node. The balancer made 287 moves in
   that run, settling included, although the load was even. We did not repeat it without the slow emulators.
 - The checker reads the 10 s before a takeover at full speed, while the new owner catches up. We left that, since real readers may do the same.

@@ -77,6 +77,25 @@ time in the 1.2 s after its first claim (without eager compilation).
 
 Not built: passing the seals' content in the handoff response, which saves a round trip but changes the safety argument.
 
+## Delaying the first handoff
+
+Placement now starts no handoff to a process for 5 s after its admission. These runs of `rolling-restart.json`, with 2 cores a node and
+35 MB/s, alternated on a shared machine at a load average of 27 to 91. They used a prototype with a switch. An asterisk marks an invalid run.
+
+| Delay | Planned stall p50, ms (seeds 1, 2, 3) | Planned stall p99 | Takeover p99 |
+|---|---|---|---|
+| None | 397, 1,132\*, 568\* | 2,043, 2,310\*, 1,401\* | 2,400, 5,140\*, 2,111\* |
+| **5 s** | 319, 344, 440\* | 409, 512, 662\* | 545, 705, 767\* |
+
+No other delay was tried. In the prototype one starting node blocked all balancing and drains, so continual joins could have starved
+both. The balancer now ignores such a node, and a drain waits for it only if no other has under half the mean load. Two
+unpaired runs of this rule, at a load average of 89 to 113, had a stall p99 of 1,431\* and 936 ms. The 500 ms target is thus not shown to be met.
+Not built: joining only when the compiler is idle, which would also delay the recovery of a whole cluster.
+
+On real machines, a failover gave 6 of 11 containers to a process under 10 s old, because it was empty, and appends stalled for 16.7 s.
+A process under 30 s old now gets only an equal share. Local runs (4 nodes with 2 cores, the hottest killed 8 s after a restart began)
+do not show a gain: crash stalls were 4,387, 894 and 1,806 ms before, and 3,484, 1,184\* and 678\* ms after.
+
 ## Invalid runs of `zombie.json`
 
 Both runs on an idle machine were invalid, because the emulator lagged. The suspected cause is page faults: in a smaller run, the store
