@@ -36,4 +36,9 @@ public final class HistoryBytes implements PreloadedBytes {
     public long getCommitTimeMillis(String segmentName, long offset) {
         return history.getSegment(segmentName).getCommitTimeMillis(offset);
     }
+
+    @Override
+    public long findOffset(String segmentName, long timeMillis) {
+        return history.getSegment(segmentName).findOffset(timeMillis);
+    }
 }

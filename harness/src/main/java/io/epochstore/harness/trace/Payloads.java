@@ -19,19 +19,19 @@ final class Payloads {
         return mixBits(segmentSeed + mixBits(((long) writer << Integer.SIZE) | sequence));
     }
 
-    /** Writes {@code length} bytes of the payload, starting at {@code position}, to {@code target[targetIndex..]}. */
-    static void fillBytes(long key, int position, byte[] target, int targetIndex, int length) {
+    /** Writes {@code length} bytes of the payload, starting at {@code position}, to the start of {@code target}. */
+    static void fillBytes(long key, int position, byte[] target, int length) {
         int headLength = Math.min(length, -position & (Long.BYTES - 1));
         int wordCount = (length - headLength) / Long.BYTES;
         for (int index = 0; index < headLength; index++) {
-            target[targetIndex + index] = computeByte(key, position + index);
+            target[index] = computeByte(key, position + index);
         }
         int firstWordIndex = (position + headLength) / Long.BYTES;
         for (int index = 0; index < wordCount; index++) {
-            WORDS.set(target, targetIndex + headLength + index * Long.BYTES, computeWord(key, firstWordIndex + index));
+            WORDS.set(target, headLength + index * Long.BYTES, computeWord(key, firstWordIndex + index));
         }
         for (int index = headLength + wordCount * Long.BYTES; index < length; index++) {
-            target[targetIndex + index] = computeByte(key, position + index);
+            target[index] = computeByte(key, position + index);
         }
     }
 

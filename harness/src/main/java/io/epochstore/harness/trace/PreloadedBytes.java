@@ -20,6 +20,11 @@ public interface PreloadedBytes {
         public long getCommitTimeMillis(String segmentName, long offset) {
             throw new IndexOutOfBoundsException(offset);
         }
+
+        @Override
+        public long findOffset(String segmentName, long timeMillis) {
+            return 0;
+        }
     };
 
     /** Returns the preloaded length, or empty if the segment did not exist before the run. */
@@ -28,4 +33,7 @@ public interface PreloadedBytes {
     byte[] readBytes(String segmentName, long offset, int length);
 
     long getCommitTimeMillis(String segmentName, long offset);
+
+    /** Returns the first offset that committed at or after {@code timeMillis}, or else the preloaded length. */
+    long findOffset(String segmentName, long timeMillis);
 }

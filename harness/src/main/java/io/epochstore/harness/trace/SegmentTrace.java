@@ -8,13 +8,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Everything that clients sent to one segment and got back, and the rules that apply to it. Thread-safe.
@@ -23,29 +19,19 @@ import java.util.stream.Stream;
  * a definite outcome, is a violation too, but its bytes may be in the segment.
  */
 public final class SegmentTrace {
-    private static final int COMPARISON_BLOCK_BYTES = 64 * 1024;
 
     /** Commit times come from the store's {@code Date} header, which has a resolution of one second. */
     private static final long COMMIT_TIME_ERROR_MICROS = 2_000_000;
-
-    /** The appends that may be above the verifiable length, as a trace file stores them. */
-    private record Suffix(
-            List<AcknowledgedAppend> acknowledged, List<Append> unresolved, Map<Long, Append> identified) {}
 
     private final TracedSegment segment;
     private final PreloadedBytes preloadedBytes;
     private final Violations violations;
 
     private final AppendLog log;
-    /** Acknowledgements that arrived before those of lower offsets. */
-    private final NavigableMap<Long, AcknowledgedAppend> reorderBuffer = new TreeMap<>();
+    private final UnverifiableAppends unverifiable = new UnverifiableAppends();
     /** The latest state that any response has proven. */
     private SegmentState provenState;
 
-    /** By offset, the appends that a reader saw above the verifiable length. Every other reader must see the same. */
-    private final Map<Long, Append> identifiedAppends = new HashMap<>();
-
-    private final Set<Append> unresolvedAppends = new HashSet<>();
     private long requestedStartOffset;
     private boolean deletionRequested;
     private long verifiedBytes;
@@ -81,19 +67,13 @@ public final class SegmentTrace {
         return findAppends(0, Long.MAX_VALUE);
     }
 
-    /** Estimates, by bisection, the lowest offset that must still be readable at {@code timeMicros}. */
+    /** Estimates the lowest offset that must still be readable at {@code timeMicros}. */
     public synchronized long findFirstUnexpiredOffset(long timeMicros) {
-        long low = Math.max(provenState.startOffset(), requestedStartOffset);
-        long high = segment.retentionMillis() == 0 ? low : log.getEndOffset();
-        while (low < high) {
-            long middle = (low + high) >>> 1;
-            if (findLatestWriteMicros(middle, middle + 1) + segment.retentionMillis() * 1000 > timeMicros) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-        }
-        return low;
+        long startOffset = getPermittedStartOffset();
+        return segment.retentionMillis() == 0
+                ? startOffset
+                : findExpectedRange(startOffset, log.getEndOffset())
+                        .findFirstOffsetAfter(timeMicros - segment.retentionMillis() * 1000);
     }
 
     /** Returns the total size of the reads that {@link #checkBytes} has accepted. */
@@ -106,24 +86,25 @@ public final class SegmentTrace {
     }
 
     public synchronized boolean hasUnresolvedAppends() {
-        return !unresolvedAppends.isEmpty();
+        return !unverifiable.unresolved().isEmpty();
     }
 
     public synchronized void recordSend(Append append) {
-        unresolvedAppends.add(append);
+        unverifiable.unresolved().add(append);
     }
 
     /** Records the definite failure of a sent append, which must then not be in the segment. */
     public synchronized void recordRejection(Append append) {
-        unresolvedAppends.remove(append);
+        unverifiable.unresolved().remove(append);
     }
 
     public synchronized void recordAcknowledgement(AcknowledgedAppend entry) {
-        unresolvedAppends.remove(entry.append());
+        unverifiable.unresolved().remove(entry.append());
         if (provenState.sealed() && entry.getEndOffset() > provenState.length()) {
             violations.add(ViolationKind.STRAY_BYTES, "%s acknowledged %s beyond %s", segment, entry, provenState);
         }
         provenState = provenState.mergeWith(new SegmentState(0, entry.getEndOffset(), false));
+        NavigableMap<Long, AcknowledgedAppend> reorderBuffer = unverifiable.acknowledged();
         if (entry.offset() == log.getEndOffset()) {
             log.add(entry);
         } else if (reorderBuffer.putIfAbsent(entry.offset(), entry) != null) {
@@ -177,12 +158,13 @@ public final class SegmentTrace {
 
     /** Checks that at {@code timeMicros} each byte below {@code startOffset} had expired or was truncated on request. */
     public synchronized void checkStartOffset(long startOffset, long timeMicros) {
-        long checkedOffset = Math.max(provenState.startOffset(), requestedStartOffset);
+        long checkedOffset = getPermittedStartOffset();
         recordTruncation(startOffset);
         if (startOffset <= checkedOffset) {
             return;
         }
-        long ageMillis = (timeMicros - findLatestWriteMicros(checkedOffset, startOffset)) / 1000;
+        long ageMillis =
+                (timeMicros - findExpectedRange(checkedOffset, startOffset).findLatestWriteMicros()) / 1000;
         if (segment.retentionMillis() == 0 || ageMillis < segment.retentionMillis()) {
             violations.add(
                     ViolationKind.EARLY_TRUNCATION,
@@ -224,35 +206,16 @@ public final class SegmentTrace {
     }
 
     private long computeSkippedMicros(long timeMicros, long offset) {
-        return findLatestWriteMicros(provenState.startOffset(), offset) - timeMicros;
+        return findExpectedRange(provenState.startOffset(), offset).findLatestWriteMicros() - timeMicros;
     }
 
     /** Compares the remaining bytes of {@code data}, which must end at or below the verifiable length. */
     public void checkBytes(long offset, ByteBuffer data) {
         int length = data.remaining();
         checkArgument(offset + length <= getVerifiableLength(), "%s bytes at %s are not verifiable", length, offset);
-        byte[] expected = new byte[Math.min(length, COMPARISON_BLOCK_BYTES)];
-        for (int position = 0; position < length; position += expected.length) {
-            int blockLength = Math.min(expected.length, length - position);
-            fillExpectedBytes(offset + position, expected, blockLength);
-            int mismatchIndex = data.slice(data.position() + position, blockLength)
-                    .mismatch(ByteBuffer.wrap(expected, 0, blockLength));
-            if (mismatchIndex >= 0) {
-                long wrongOffset = offset + position + mismatchIndex;
-                violations.add(
-                        ViolationKind.WRONG_BYTES,
-                        "%s differs at offset %d from %s",
-                        segment,
-                        wrongOffset,
-                        wrongOffset < segment.preloadedLength()
-                                ? "its history"
-                                : findAppends(wrongOffset, wrongOffset + 1));
-                return;
-            }
-        }
-        synchronized (this) {
-            verifiedBytes += length;
-        }
+        findExpectedRange(offset, offset + length)
+                .findMismatch(data)
+                .ifPresentOrElse(this::reportWrongByte, () -> addVerifiedBytes(length));
     }
 
     /**
@@ -262,7 +225,7 @@ public final class SegmentTrace {
      * @param complete whether {@code suffix} reaches the segment's end
      */
     public synchronized void checkSuffix(InputStream suffix, boolean complete) throws IOException {
-        new SuffixMatcher(segment, getAppends(), reorderBuffer.values(), unresolvedAppends, identifiedAppends)
+        new SuffixMatcher(segment, getAppends(), unverifiable)
                 .findStrayOffset(log.getEndOffset(), suffix, complete)
                 .ifPresent(offset -> violations.add(
                         ViolationKind.STRAY_BYTES, "%s has no possible append at offset %d", segment, offset));
@@ -273,12 +236,11 @@ public final class SegmentTrace {
         long possibleLength = log.getEndOffset();
         if (hasUnresolvedAppends()) {
             violations.add(
-                    ViolationKind.REQUEST_FAILED, "%s never answered %d appends", segment, unresolvedAppends.size());
-            possibleLength += Stream.concat(
-                            unresolvedAppends.stream(),
-                            reorderBuffer.values().stream().map(AcknowledgedAppend::append))
-                    .mapToLong(Append::length)
-                    .sum();
+                    ViolationKind.REQUEST_FAILED,
+                    "%s never answered %d appends",
+                    segment,
+                    unverifiable.unresolved().size());
+            possibleLength += unverifiable.sumBytes();
         }
         if (provenState.length() > possibleLength) {
             violations.add(
@@ -305,9 +267,7 @@ public final class SegmentTrace {
         output.writeLong(provenState.startOffset());
         output.writeLong(provenState.length());
         output.writeBoolean(provenState.sealed());
-        TraceFile.writeJson(
-                output,
-                new Suffix(List.copyOf(reorderBuffer.values()), List.copyOf(unresolvedAppends), identifiedAppends));
+        TraceFile.writeJson(output, unverifiable);
         output.writeLong(requestedStartOffset);
         output.writeBoolean(deletionRequested);
         output.writeLong(verifiedBytes);
@@ -316,39 +276,27 @@ public final class SegmentTrace {
     synchronized void readFrom(DataInput input) throws IOException {
         log.readFrom(input);
         provenState = new SegmentState(input.readLong(), input.readLong(), input.readBoolean());
-        Suffix suffix = TraceFile.readJson(input, Suffix.class);
-        suffix.acknowledged().forEach(entry -> reorderBuffer.put(entry.offset(), entry));
-        unresolvedAppends.addAll(suffix.unresolved());
-        identifiedAppends.putAll(suffix.identified());
+        unverifiable.addAll(TraceFile.readJson(input, UnverifiableAppends.class));
         requestedStartOffset = input.readLong();
         deletionRequested = input.readBoolean();
         verifiedBytes = input.readLong();
     }
 
-    /** Returns a lower bound on the commit time of the newest byte in the range, or 0 if none is known. */
-    private long findLatestWriteMicros(long startOffset, long endOffset) {
-        long preloadedEnd = Math.min(endOffset, segment.preloadedLength());
-        long latestMicros = startOffset < preloadedEnd
-                ? preloadedBytes.getCommitTimeMillis(segment.name(), preloadedEnd - 1) * 1000
-                : 0;
-        for (AcknowledgedAppend entry : findAppends(startOffset, endOffset)) {
-            latestMicros = Math.max(latestMicros, entry.append().scheduledMicros());
-        }
-        return latestMicros;
+    private long getPermittedStartOffset() {
+        return Math.max(provenState.startOffset(), requestedStartOffset);
     }
 
-    private void fillExpectedBytes(long offset, byte[] target, int length) {
-        int preloadedCount = Math.clamp(segment.preloadedLength() - offset, 0, length);
-        if (preloadedCount > 0) {
-            System.arraycopy(
-                    preloadedBytes.readBytes(segment.name(), offset, preloadedCount), 0, target, 0, preloadedCount);
-        }
-        for (AcknowledgedAppend entry : findAppends(offset, offset + length)) {
-            long start = Math.max(offset, entry.offset());
-            long end = Math.min(offset + length, entry.getEndOffset());
-            segment.fillPayload(entry.append(), (int) (start - entry.offset()), target, (int) (start - offset), (int)
-                    (end - start));
-        }
+    private ExpectedRange findExpectedRange(long startOffset, long endOffset) {
+        return new ExpectedRange(segment, preloadedBytes, startOffset, endOffset, findAppends(startOffset, endOffset));
+    }
+
+    private synchronized void addVerifiedBytes(int length) {
+        verifiedBytes += length;
+    }
+
+    private void reportWrongByte(long offset) {
+        Object source = offset < segment.preloadedLength() ? "its history" : findAppends(offset, offset + 1);
+        violations.add(ViolationKind.WRONG_BYTES, "%s differs at offset %d from %s", segment, offset, source);
     }
 
     private void reportOverlap(AcknowledgedAppend entry) {

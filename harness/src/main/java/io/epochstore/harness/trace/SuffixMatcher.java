@@ -6,7 +6,6 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,24 +23,17 @@ final class SuffixMatcher {
     private final Table<Integer, Integer, Append> unresolvedByWriterAndSequence = HashBasedTable.create();
     private final Map<Integer, Integer> lastSequences = new HashMap<>();
 
-    /**
-     * Creates a matcher of the bytes that follow the appends {@code verifiable}.
-     *
-     * @param identifiedByOffset the appends that earlier passes found, to which this one adds its own
-     */
-    SuffixMatcher(
-            TracedSegment segment,
-            List<AcknowledgedAppend> verifiable,
-            Collection<AcknowledgedAppend> acknowledged,
-            Collection<Append> unresolved,
-            Map<Long, Append> identifiedByOffset) {
+    /** Creates a matcher of the bytes that follow {@code verifiable}. It adds the appends that it finds to {@code candidates}. */
+    SuffixMatcher(TracedSegment segment, List<AcknowledgedAppend> verifiable, UnverifiableAppends candidates) {
         this.segment = segment;
-        this.identifiedByOffset = identifiedByOffset;
+        this.identifiedByOffset = candidates.identified();
         verifiable.forEach(entry ->
                 lastSequences.put(entry.append().writer(), entry.append().sequence()));
         knownByOffset.putAll(identifiedByOffset);
-        acknowledged.forEach(entry -> knownByOffset.put(entry.offset(), entry.append()));
-        unresolved.forEach(append -> unresolvedByWriterAndSequence.put(append.writer(), append.sequence(), append));
+        candidates.acknowledged().values().forEach(entry -> knownByOffset.put(entry.offset(), entry.append()));
+        candidates
+                .unresolved()
+                .forEach(append -> unresolvedByWriterAndSequence.put(append.writer(), append.sequence(), append));
     }
 
     /**

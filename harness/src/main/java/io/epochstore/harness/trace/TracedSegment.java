@@ -17,13 +17,13 @@ public record TracedSegment(String name, long id, long payloadSeed, long preload
     /** Computes the bytes of {@code append}. */
     public byte[] createPayload(Append append) {
         byte[] payload = new byte[append.length()];
-        fillPayload(append, 0, payload, 0, payload.length);
+        fillPayload(append, 0, payload, payload.length);
         return payload;
     }
 
-    void fillPayload(Append append, int position, byte[] target, int targetIndex, int length) {
+    void fillPayload(Append append, int position, byte[] target, int length) {
         long key = Payloads.computeKey(payloadSeed, append.writer(), append.sequence());
-        Payloads.fillBytes(key, position, target, targetIndex, length);
+        Payloads.fillBytes(key, position, target, length);
     }
 
     @Override

@@ -207,5 +207,12 @@ class SegmentTraceTest {
         public long getCommitTimeMillis(String segmentName, long offset) {
             return 0;
         }
+
+        @Override
+        public long findOffset(String segmentName, long timeMillis) {
+            return timeMillis <= getCommitTimeMillis(segmentName, 0)
+                    ? 0
+                    : findLength(segmentName).orElseThrow();
+        }
     }
 }
