@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Records the faults of a run, and describes each to a listener as it happens. Thread-safe. */
 final class FaultLog {
@@ -17,12 +18,14 @@ final class FaultLog {
         void close();
     }
 
+    /** A fault with the description of its target. While the fault is active, its interval has no end. */
+    private record Entry(String target, FaultEvent event) {}
+
     /** These are client requests, which impair no node, ZooKeeper or store. */
     private static final Set<FaultType> REQUEST_TYPES =
             Set.of(FaultType.MOVE, FaultType.MASS_TRUNCATE, FaultType.WRITER_RECONNECT);
 
-    private final Queue<FaultType> activeTypes = new ConcurrentLinkedQueue<>();
-    private final Queue<FaultEvent> events = new ConcurrentLinkedQueue<>();
+    private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
     private final Consumer<String> listener;
 
     FaultLog(Consumer<String> listener) {
@@ -32,31 +35,41 @@ final class FaultLog {
     ActiveFault startFault(FaultType type, String target, List<Integer> containerIds) {
         listener.accept(type + " of " + target + " starts");
         long startMicros = RunClock.readMicros();
-        activeTypes.add(type);
+        Entry active = new Entry(target, new FaultEvent(type, new Interval(startMicros, Long.MAX_VALUE), containerIds));
+        entries.add(active);
         return () -> {
-            addEvent(new FaultEvent(type, new Interval(startMicros, RunClock.readMicros()), containerIds));
-            activeTypes.remove(type);
+            addEvent(target, new FaultEvent(type, new Interval(startMicros, RunClock.readMicros()), containerIds));
+            entries.remove(active);
             listener.accept(type + " of " + target + " ends");
         };
     }
 
-    void addEvent(FaultEvent event) {
-        events.add(event);
+    void addEvent(String target, FaultEvent event) {
+        entries.add(new Entry(target, event));
     }
 
-    /** Returns the time since the last fault of a node, ZooKeeper or the store ended, or 0 while one is active. */
-    long getMicrosSinceClusterFault() {
-        if (!REQUEST_TYPES.containsAll(activeTypes)) {
-            return 0;
-        }
-        return events.stream()
-                .filter(event -> !REQUEST_TYPES.contains(event.type()))
-                .mapToLong(event -> RunClock.readMicros() - event.active().endMicros())
-                .min()
-                .orElse(Long.MAX_VALUE);
+    /** Returns the latest time at which {@code nodeId} had a fault, or 0 if it has had none. */
+    long findLastFaultMicros(String nodeId) {
+        return findLastActiveMicros(entry -> entry.target().equals(nodeId));
     }
 
+    /** Like {@link #findLastFaultMicros}, for the faults of any node, ZooKeeper or the store. */
+    long findLastClusterFaultMicros() {
+        return findLastActiveMicros(
+                entry -> !REQUEST_TYPES.contains(entry.event().type()));
+    }
+
+    /** Returns all faults. None may be active. */
     List<FaultEvent> getEvents() {
-        return List.copyOf(events);
+        return entries.stream().map(Entry::event).toList();
+    }
+
+    private long findLastActiveMicros(Predicate<Entry> filter) {
+        long endMicros = entries.stream()
+                .filter(filter)
+                .mapToLong(entry -> entry.event().active().endMicros())
+                .max()
+                .orElse(0);
+        return Math.min(endMicros, RunClock.readMicros());
     }
 }

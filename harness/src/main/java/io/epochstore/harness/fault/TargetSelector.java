@@ -6,10 +6,8 @@ import io.epochstore.harness.workload.Fault;
 import io.epochstore.harness.workload.Seeds;
 import io.epochstore.harness.workload.SegmentPlan;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -33,7 +31,6 @@ final class TargetSelector {
     private final SegmentPlan plan;
     private final RandomGenerator random;
     private final Set<String> reservedNodeIds = new HashSet<>();
-    private final Map<String, Long> releaseMicrosByNodeId = new HashMap<>();
     private final Set<Integer> movingContainerIds = new HashSet<>();
 
     TargetSelector(FaultContext context) {
@@ -68,18 +65,10 @@ final class TargetSelector {
 
     synchronized void releaseNode(String nodeId) {
         reservedNodeIds.remove(nodeId);
-        releaseMicrosByNodeId.put(nodeId, RunClock.readMicros());
     }
 
-    /** Returns whether a fault had reserved {@code nodeId} at any time from {@code startMicros} on. */
-    synchronized boolean wasFaultedSince(String nodeId, long startMicros) {
-        return reservedNodeIds.contains(nodeId) || releaseMicrosByNodeId.getOrDefault(nodeId, 0L) >= startMicros;
-    }
-
-    /** Returns the time since the last fault of {@code nodeId} ended, or the maximum value if none has. */
-    synchronized long getMicrosSinceFault(String nodeId) {
-        Long releaseMicros = releaseMicrosByNodeId.get(nodeId);
-        return releaseMicros == null ? Long.MAX_VALUE : RunClock.readMicros() - releaseMicros;
+    synchronized boolean isReserved(String nodeId) {
+        return reservedNodeIds.contains(nodeId);
     }
 
     /** Reserves a container of a healthy node, and chooses another healthy node for it. */
