@@ -52,16 +52,8 @@ final class MergeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterResult cluster = JsonFiles.readValue(clusterFile, ClusterResult.class);
-        List<ShardResult> shards = new ArrayList<>();
-        for (Path file : shardFiles) {
-            shards.add(JsonFiles.readValue(file, ShardResult.class));
-        }
-        List<HostResult> hosts = new ArrayList<>();
-        for (Path file : hostFiles) {
-            hosts.add(JsonFiles.readValue(file, HostResult.class));
-        }
-        Report report =
-                ReportMerger.mergeResults(hosts.isEmpty() ? cluster : HostResult.mergeResults(cluster, hosts), shards);
+        List<ShardResult> shards = JsonFiles.readValues(shardFiles, ShardResult.class);
+        Report report = ReportMerger.mergeResults(cluster, shards, JsonFiles.readValues(hostFiles, HostResult.class));
         if (timelineFile != null) {
             Files.write(timelineFile, Timeline.formatCsv(cluster, shards));
         }

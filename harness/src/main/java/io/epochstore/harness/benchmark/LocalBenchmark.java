@@ -216,7 +216,7 @@ public final class LocalBenchmark {
         for (String exit : cluster.describeUnexpectedExits()) {
             measurement.trace().violations().add(ViolationKind.UNEXPECTED_EXIT, "%s", exit);
         }
-        Report report = ReportMerger.mergeResults(measurement.cluster(), List.of(check.computeResult()));
+        Report report = ReportMerger.mergeResults(measurement.cluster(), List.of(check.computeResult()), List.of());
         return nodeOptions.isEmpty() ? report : report.withField("nodeOptions", String.join(" ", nodeOptions));
     }
 

@@ -32,19 +32,6 @@ public record ClusterResult(
         @Nullable EmulatorLoad emulatorLoad,
         Cost cost,
         Violations.Summary violations) {
-    ClusterResult withCostAndViolations(Cost newCost, Violations.Summary newViolations) {
-        return new ClusterResult(
-                workload,
-                window,
-                settledMicros,
-                faults,
-                takeovers,
-                finalEpochs,
-                garbage,
-                emulatorLoad,
-                newCost,
-                newViolations);
-    }
 
     /** Each figure is null if its processes are not under the harness's control. */
     public record Cost(

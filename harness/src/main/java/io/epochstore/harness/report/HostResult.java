@@ -16,8 +16,8 @@ public record HostResult(int nodeIndex, Interval window, List<UsageSample> sampl
     /** The cumulative usage of all processes of the node. */
     public record UsageSample(long timeMicros, long cpuMillis, long peakRssBytes) {}
 
-    /** Returns {@code cluster} with the usage and violations of {@code hosts}, which must contain each host once. */
-    public static ClusterResult mergeResults(ClusterResult cluster, List<HostResult> hosts) {
+    /** Returns the cost of {@code cluster} with the usage of {@code hosts}, which must contain each host once. */
+    static ClusterResult.Cost computeCost(ClusterResult cluster, List<HostResult> hosts) {
         int nodeCount = cluster.workload().nodes();
         List<Integer> indexes =
                 hosts.stream().map(HostResult::nodeIndex).sorted().toList();
@@ -26,8 +26,7 @@ public record HostResult(int nodeIndex, Interval window, List<UsageSample> sampl
                 "expected each of %s hosts once, but got %s",
                 nodeCount,
                 indexes);
-        Violations violations = new Violations();
-        violations.addAll(cluster.violations());
+
         long cpuMillis = 0;
         long peakRssBytes = 0;
         for (HostResult host : hosts) {
@@ -35,15 +34,12 @@ public record HostResult(int nodeIndex, Interval window, List<UsageSample> sampl
             UsageSample settled = host.findSampleAfter(cluster.settledMicros());
             cpuMillis += settled.cpuMillis() - host.samples.getFirst().cpuMillis();
             peakRssBytes = Math.max(peakRssBytes, settled.peakRssBytes());
-            violations.addAll(host.violations);
         }
-        return cluster.withCostAndViolations(
-                new ClusterResult.Cost(
-                        cpuMillis / 1000.0,
-                        peakRssBytes == 0 ? null : peakRssBytes,
-                        cluster.cost().emulatorCpuSeconds(),
-                        cluster.cost().traffic()),
-                violations.toSummary());
+        return new ClusterResult.Cost(
+                cpuMillis / 1000.0,
+                peakRssBytes == 0 ? null : peakRssBytes,
+                cluster.cost().emulatorCpuSeconds(),
+                cluster.cost().traffic());
     }
 
     private UsageSample findSampleAfter(long settledMicros) {

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Stores reports, and the results that separate benchmark processes exchange. */
 public final class JsonFiles {
@@ -23,6 +25,14 @@ public final class JsonFiles {
 
     public static void writeValue(Path file, Object value) throws IOException {
         Files.writeString(file, formatValue(value) + "\n");
+    }
+
+    public static <T> List<T> readValues(List<Path> files, Class<T> type) throws IOException {
+        List<T> values = new ArrayList<>();
+        for (Path file : files) {
+            values.add(readValue(file, type));
+        }
+        return values;
     }
 
     public static <T> T readValue(Path file, Class<T> type) throws IOException {

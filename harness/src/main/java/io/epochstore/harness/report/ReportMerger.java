@@ -40,19 +40,26 @@ public final class ReportMerger {
 
     private final ClusterResult cluster;
     private final List<ShardResult> shards;
+    private final List<HostResult> hosts;
     private final List<Disruption> disruptions;
     private final long acknowledgedBytes;
     private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
 
-    private ReportMerger(ClusterResult cluster, List<ShardResult> shards) {
+    private ReportMerger(ClusterResult cluster, List<ShardResult> shards, List<HostResult> hosts) {
         this.cluster = cluster;
         this.shards = shards;
+        this.hosts = hosts;
         disruptions = Disruption.findDisruptions(cluster.faults(), cluster.takeovers());
         acknowledgedBytes = sumShards(shard -> shard.statistics().acknowledgedBytes());
     }
 
-    /** Returns the report. {@code shards} must contain each shard of the run exactly once. */
-    public static Report mergeResults(ClusterResult cluster, List<ShardResult> shards) {
+    /**
+     * Returns the report.
+     *
+     * @param shards each shard of the run, exactly once
+     * @param hosts each host of a distributed run exactly once, or none
+     */
+    public static Report mergeResults(ClusterResult cluster, List<ShardResult> shards, List<HostResult> hosts) {
         List<Shard> given = shards.stream()
                 .map(shard -> shard.load().shard())
                 .sorted(Comparator.comparingInt(Shard::index))
@@ -67,13 +74,14 @@ public final class ReportMerger {
                     "%s belongs to another run",
                     shard.load().shard());
         }
-        return new ReportMerger(cluster, shards).createReport();
+        return new ReportMerger(cluster, shards, hosts).createReport();
     }
 
     private Report createReport() {
         Violations merged = new Violations();
         merged.addAll(cluster.violations());
         shards.forEach(shard -> merged.addAll(shard.violations()));
+        hosts.forEach(host -> merged.addAll(host.violations()));
         Violations.Summary violations = merged.toSummary();
         List<String> invalidReasons = findInvalidReasons();
 
@@ -123,7 +131,7 @@ public final class ReportMerger {
     private void addThroughput() {
         double seconds = cluster.window().toSeconds();
         long appendCount = sumShards(shard -> shard.statistics().acknowledgedAppends());
-        ClusterResult.Cost cost = cluster.cost();
+        ClusterResult.Cost cost = hosts.isEmpty() ? cluster.cost() : HostResult.computeCost(cluster, hosts);
         Long peakRssBytes = cost.peakNodeRssBytes();
         fields.put("ackedBytes", acknowledgedBytes);
         fields.put("ackedAppends", appendCount);

@@ -48,11 +48,9 @@ class ReportMergerTest {
 
     @Test
     void separatesStallsFromSteadyLatency() {
-        Report report = ReportMerger.mergeResults(
-                cluster,
-                List.of(
-                        createShard(0, 0, Map.of(19.9, 2.5, 28.0, 3.0, 33.0, 0.2)),
-                        createShard(1, 0, Map.of(21.0, 0.1, 59.5, 0.9))));
+        Report report = mergeShards(List.of(
+                createShard(0, 0, Map.of(19.9, 2.5, 28.0, 3.0, 33.0, 0.2)),
+                createShard(1, 0, Map.of(21.0, 0.1, 59.5, 0.9))));
 
         assertFigure(report, "crashStallMaxMs", 2400);
         assertFigure(report, "steadyAckP99Ms", 900);
@@ -68,8 +66,8 @@ class ReportMergerTest {
 
     @Test
     void backlogAtTheEndLowersTheAcknowledgedRate() {
-        Report report = ReportMerger.mergeResults(
-                cluster, List.of(createShard(0, 0, Map.of(99.9, 0.2)), createShard(1, 0, Map.of(99.0, 2.0))));
+        Report report =
+                mergeShards(List.of(createShard(0, 0, Map.of(99.9, 0.2)), createShard(1, 0, Map.of(99.0, 2.0))));
 
         assertFigure(report, "offeredMBps", 0.02);
         assertFigure(report, "ackedMBps", 0.01);
@@ -78,8 +76,7 @@ class ReportMergerTest {
     @Test
     void sumsViolationsAndFlagsALateGenerator() {
         violations.add(ViolationKind.LEAKED_OBJECT, "example");
-        Report report = ReportMerger.mergeResults(
-                cluster, List.of(createShard(0, 0, Map.of()), createShard(1, 60_000, Map.of())));
+        Report report = mergeShards(List.of(createShard(0, 0, Map.of()), createShard(1, 60_000, Map.of())));
 
         assertThat(report.fields())
                 .containsEntry("valid", false)
@@ -91,31 +88,30 @@ class ReportMergerTest {
     void refusesAMissingOrRepeatedShard() {
         ShardResult shard = createShard(0, 0, Map.of());
 
-        assertThatThrownBy(() -> ReportMerger.mergeResults(cluster, List.of(shard)))
-                .hasMessageContaining("each shard once");
-        assertThatThrownBy(() -> ReportMerger.mergeResults(cluster, List.of(shard, shard)))
-                .hasMessageContaining("each shard once");
+        assertThatThrownBy(() -> mergeShards(List.of(shard))).hasMessageContaining("each shard once");
+        assertThatThrownBy(() -> mergeShards(List.of(shard, shard))).hasMessageContaining("each shard once");
     }
 
     @Test
     void hostsContributeUsageUntilSettlingEndsAndTheirViolations() {
+        List<ShardResult> shards = List.of(createShard(0, 0, Map.of()), createShard(1, 0, Map.of()));
         violations.add(ViolationKind.UNEXPECTED_EXIT, "example");
         List<HostResult> hosts = createHosts(0, 109, 110, 200);
 
-        ClusterResult merged = HostResult.mergeResults(cluster, hosts);
+        Report report = ReportMerger.mergeResults(cluster, shards, hosts);
 
-        assertThat(merged.cost().nodeCpuSeconds()).isEqualTo(55.0 * hosts.size());
-        assertThat(merged.cost().peakNodeRssBytes()).isEqualTo(110);
-        assertThat(merged.violations().countAll()).isEqualTo(hosts.size());
+        assertFigure(report, "nodeCpuSeconds", 55.0 * hosts.size());
+        assertFigure(report, "peakNodeRssMB", 110);
+        assertThat(report.violationCount()).isEqualTo(hosts.size());
     }
 
     @Test
     void refusesAMissingHostOrOneThatStoppedEarly() {
         List<HostResult> hosts = createHosts(0, 109);
 
-        assertThatThrownBy(() -> HostResult.mergeResults(cluster, hosts.subList(1, hosts.size())))
+        assertThatThrownBy(() -> HostResult.computeCost(cluster, hosts.subList(1, hosts.size())))
                 .hasMessageContaining("hosts once");
-        assertThatThrownBy(() -> HostResult.mergeResults(cluster, hosts))
+        assertThatThrownBy(() -> HostResult.computeCost(cluster, hosts))
                 .hasMessageContaining("before the cluster had settled");
     }
 
@@ -144,6 +140,10 @@ class ReportMergerTest {
         }
     }
 
+    private Report mergeShards(List<ShardResult> shards) {
+        return ReportMerger.mergeResults(cluster, shards, List.of());
+    }
+
     /** Returns the shard of one container, with an append of 1 MB for each map entry. */
     private ShardResult createShard(int containerId, long sendLagMicros, Map<Double, Double> latencyBySendSeconds) {
         SegmentTrace segment =
@@ -160,10 +160,11 @@ class ReportMergerTest {
         return new ShardResult(summary, TraceAnalyzer.analyzeTrace(trace, cluster), 0, 0, 0, violations.toSummary());
     }
 
-    /** Returns hosts whose nodes use half a core, and whose RSS grows by one byte a second. */
+    /** Returns hosts whose nodes use half a core, and whose RSS grows by 1 MB a second. */
     private List<HostResult> createHosts(int... sampleSeconds) {
         List<HostResult.UsageSample> samples = IntStream.of(sampleSeconds)
-                .mapToObj(seconds -> new HostResult.UsageSample(toMicros(seconds), 3000 + seconds * 500L, seconds))
+                .mapToObj(seconds ->
+                        new HostResult.UsageSample(toMicros(seconds), 3000 + seconds * 500L, seconds * 1_000_000L))
                 .toList();
         return IntStream.range(0, cluster.workload().nodes())
                 .mapToObj(index -> new HostResult(index, WINDOW, samples, violations.toSummary()))
