@@ -1,5 +1,6 @@
 package io.epochstore.cli.bench;
 
+import io.epochstore.harness.benchmark.BenchmarkOptions;
 import io.epochstore.harness.benchmark.LocalBenchmark;
 import io.epochstore.harness.report.Report;
 import io.epochstore.harness.workload.Workload;
@@ -7,7 +8,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +65,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--series",
             paramLabel = "FILE",
+            converter = OutputFileConverter.class,
             description = "Writes a time series of backlogs and memory as CSV.")
     private @Nullable Path seriesFile;
 
@@ -77,18 +81,14 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         Workload workload = workloadOptions.parseWorkload();
+        List<String> nodeOptions = nodeSettings.entrySet().stream()
+                .map(setting -> "--" + setting.getKey() + "=" + setting.getValue())
+                .toList();
+        BenchmarkOptions options = new BenchmarkOptions(nodeOptions, tls, Optional.ofNullable(seriesFile));
         PrintWriter errors = command.commandLine().getErr();
         try (var directory = new RunDirectory(logDirectory, errors)) {
-            LocalBenchmark benchmark = new LocalBenchmark(workload, directory.getPath(), new ProgressPrinter(errors));
-            benchmark.setNodeOptions(nodeSettings.entrySet().stream()
-                    .map(setting -> "--" + setting.getKey() + "=" + setting.getValue())
-                    .toList());
-            if (seriesFile != null) {
-                benchmark.setSeriesFile(seriesFile);
-            }
-            if (tls) {
-                benchmark.enableTls();
-            }
+            LocalBenchmark benchmark =
+                    new LocalBenchmark(workload, options, directory.getPath(), new ProgressPrinter(errors));
             Report report = storeUri == null ? benchmark.runOnEmulator() : benchmark.runOnStore(storeUri);
             directory.recordResult(report);
             return reportOptions.publishReport(report);

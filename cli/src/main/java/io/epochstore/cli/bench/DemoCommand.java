@@ -1,5 +1,6 @@
 package io.epochstore.cli.bench;
 
+import io.epochstore.harness.benchmark.BenchmarkOptions;
 import io.epochstore.harness.benchmark.LocalBenchmark;
 import io.epochstore.harness.report.Report;
 import io.epochstore.harness.workload.Workload;
@@ -48,8 +49,9 @@ public final class DemoCommand implements Callable<Integer> {
                 workload.segments(),
                 workload.nodes());
         try (var directory = new RunDirectory(null, command.commandLine().getErr())) {
-            Report report =
-                    new LocalBenchmark(workload, directory.getPath(), new ProgressPrinter(output)).runOnEmulator();
+            Report report = new LocalBenchmark(
+                            workload, BenchmarkOptions.DEFAULT, directory.getPath(), new ProgressPrinter(output))
+                    .runOnEmulator();
             directory.recordResult(report);
             output.printf(
                     Locale.ROOT,
@@ -60,7 +62,7 @@ public final class DemoCommand implements Callable<Integer> {
                     getFigure(report, "missingObjects"),
                     getFigure(report, "leakedObjects"));
             report.violationExamples().forEach(output::println);
-            return report.violationCount() == 0 ? 0 : 1;
+            return ReportOptions.toExitCode(report.violationCount());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.epochstore.cli.bench;
 
+import io.epochstore.harness.benchmark.BenchmarkOptions;
 import io.epochstore.harness.benchmark.LocalBenchmark;
 import io.epochstore.harness.workload.WorkloadParser;
 import java.io.IOException;
@@ -40,7 +41,11 @@ public final class TrainCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         PrintWriter errors = command.commandLine().getErr();
         try (var directory = new RunDirectory(null, errors)) {
-            new LocalBenchmark(WorkloadParser.parseText(WORKLOAD), directory.getPath(), new ProgressPrinter(errors))
+            new LocalBenchmark(
+                            WorkloadParser.parseText(WORKLOAD),
+                            BenchmarkOptions.DEFAULT,
+                            directory.getPath(),
+                            new ProgressPrinter(errors))
                     .runTraining();
             directory.recordSuccess();
             return 0;

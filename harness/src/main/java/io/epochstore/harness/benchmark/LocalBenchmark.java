@@ -37,7 +37,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,35 +53,23 @@ public final class LocalBenchmark {
     private final Workload workload;
     private final Path directory;
     private final BenchmarkListener listener;
-    private Optional<ClusterCredentials> credentials = Optional.empty();
-    private @Nullable Path seriesFile;
-    private List<String> nodeOptions = List.of();
+    private final BenchmarkOptions options;
+    private final Optional<ClusterCredentials> credentials;
 
     /** Creates a benchmark whose processes keep their logs and ZooKeeper's data in {@code directory}. */
-    public LocalBenchmark(Workload workload, Path directory, BenchmarkListener listener) {
-        this.workload = workload;
-        this.directory = directory;
-        this.listener = listener;
-    }
-
-    /** Makes the run write a time series of backlogs and memory to {@code file}, which is created now. */
-    public void setSeriesFile(Path file) throws IOException {
-        if (workload.historyChunksPerContainer() > 0) {
+    public LocalBenchmark(Workload workload, BenchmarkOptions options, Path directory, BenchmarkListener listener)
+            throws IOException {
+        if (options.seriesFile().isPresent() && workload.historyChunksPerContainer() > 0) {
             throw new WorkloadException(
                     "each sample of a time series lists the store, so historyChunksPerContainer %d must be 0"
                             .formatted(workload.historyChunksPerContainer()));
         }
-        seriesFile = Files.writeString(file, "");
-    }
-
-    /** Starts the nodes with these options of {@code epochstore node}, which the report then states. */
-    public void setNodeOptions(List<String> options) {
-        nodeOptions = List.copyOf(options);
-    }
-
-    /** Makes the nodes, ZooKeeper and the emulator require TLS and authentication. */
-    public void enableTls() throws IOException {
-        credentials = Optional.of(new ClusterCredentials(directory, workload.nodes()));
+        this.workload = workload;
+        this.options = options;
+        this.directory = directory;
+        this.listener = listener;
+        credentials =
+                options.tls() ? Optional.of(new ClusterCredentials(directory, workload.nodes())) : Optional.empty();
     }
 
     /** Runs on an emulator that holds its objects in memory. Sets this JVM's AWS credentials to the emulator's. */
@@ -152,7 +139,7 @@ public final class LocalBenchmark {
                         new Emulators(cluster.getEmulatorEndpoint().stream().toList());
                 BenchmarkStore store = new BenchmarkStore(cluster.getStoreUri())) {
             Optional<History> history = preloadHistory(cluster, store, emulators);
-            cluster.setNodeOptions(nodeOptions);
+            cluster.setNodeOptions(options.nodeOptions());
             cluster.startNodes();
             Measurement measurement = runLoad(cluster, store, emulators, history);
             JsonFiles.writeValue(directory.resolve("cluster-result.json"), measurement.cluster());
@@ -194,9 +181,7 @@ public final class LocalBenchmark {
             Thread.startVirtualThread(load);
             try (var _ = new ProgressReporter(generator, window, listener);
                     var series = new SeriesRecorder(cluster, clusterRun, store)) {
-                if (seriesFile != null) {
-                    series.startRecording(window, seriesFile);
-                }
+                options.seriesFile().ifPresent(file -> series.startRecording(window, file));
                 return new Measurement(clusterRun.runMeasurement(window, load::get), load.get());
             } finally {
                 load.cancel(true);
@@ -217,7 +202,9 @@ public final class LocalBenchmark {
             measurement.trace().violations().add(ViolationKind.UNEXPECTED_EXIT, "%s", exit);
         }
         Report report = ReportMerger.mergeResults(measurement.cluster(), List.of(check.computeResult()), List.of());
-        return nodeOptions.isEmpty() ? report : report.withField("nodeOptions", String.join(" ", nodeOptions));
+        return options.nodeOptions().isEmpty()
+                ? report
+                : report.withField("nodeOptions", String.join(" ", options.nodeOptions()));
     }
 
     /** What follows the settling, while the cluster still runs. */
