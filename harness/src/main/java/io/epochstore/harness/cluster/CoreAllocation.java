@@ -7,16 +7,26 @@ import java.util.stream.IntStream;
 
 /** Divides the cores available to this process between the nodes and all other processes, using {@code taskset}. */
 final class CoreAllocation implements AutoCloseable {
-    private static final int MAX_PIN_ATTEMPTS = 5;
+    interface CommandRunner {
+        String run(String... command);
+    }
+
+    static final int MAX_PIN_ATTEMPTS = 5;
     private static final String OWN_PROCESS_ID =
             Long.toString(ProcessHandle.current().pid());
 
+    private final CommandRunner commandRunner;
     private final List<Integer> cores;
     private final int coresPerNode;
     private final int reservedCount;
 
-    /** Confines this process to the cores that no node uses. Does nothing if {@code coresPerNode} is 0. */
-    CoreAllocation(int nodeCount, int coresPerNode) {
+    /**
+     * Confines this process to the cores that no node uses. Does nothing if {@code coresPerNode} is 0.
+     *
+     * @param commandRunner behaves as {@link SystemCommand#run}
+     */
+    CoreAllocation(int nodeCount, int coresPerNode, CommandRunner commandRunner) {
+        this.commandRunner = commandRunner;
         this.coresPerNode = coresPerNode;
         this.reservedCount = nodeCount * coresPerNode;
         this.cores = coresPerNode == 0 ? List.of() : readAvailableCores();
@@ -44,13 +54,13 @@ final class CoreAllocation implements AutoCloseable {
     }
 
     /** Retries, because {@code taskset} fails if a thread ends between its listing and its update. */
-    private static void pinThisProcess(List<Integer> cores) {
-        if (cores.isEmpty()) {
+    private void pinThisProcess(List<Integer> allowedCores) {
+        if (allowedCores.isEmpty()) {
             return;
         }
         for (int attempt = 1; ; attempt++) {
             try {
-                SystemCommand.run("taskset", "-a", "-c", "-p", Joiner.on(',').join(cores), OWN_PROCESS_ID);
+                commandRunner.run("taskset", "-a", "-c", "-p", Joiner.on(',').join(allowedCores), OWN_PROCESS_ID);
                 return;
             } catch (ClusterException failure) {
                 if (attempt == MAX_PIN_ATTEMPTS) {
@@ -60,8 +70,8 @@ final class CoreAllocation implements AutoCloseable {
         }
     }
 
-    private static List<Integer> readAvailableCores() {
-        String output = SystemCommand.run("taskset", "-p", OWN_PROCESS_ID);
+    private List<Integer> readAvailableCores() {
+        String output = commandRunner.run("taskset", "-p", OWN_PROCESS_ID);
         BigInteger mask = new BigInteger(output.substring(output.lastIndexOf(' ') + 1), 16);
         return IntStream.range(0, mask.bitLength())
                 .filter(mask::testBit)

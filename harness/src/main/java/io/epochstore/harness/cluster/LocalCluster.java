@@ -82,7 +82,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Like {@link #start}, but the caller can write to the formatted store before it calls {@link #startNodes}. */
     public static LocalCluster startWithoutNodes(ClusterSpec spec) {
-        CoreAllocation cores = new CoreAllocation(spec.nodeCount(), spec.nodeCores());
+        CoreAllocation cores = new CoreAllocation(spec.nodeCount(), spec.nodeCores(), SystemCommand::run);
         ProcessLauncher launcher = new ProcessLauncher(
                 spec.directory().resolve("logs"), spec.store() instanceof StoreSpec.Emulated, spec.credentials());
         try {
