@@ -10,12 +10,12 @@ import java.io.PrintWriter;
 import java.util.Locale;
 
 /** Prints one line for each event of a run, after the time since its start. Thread-safe. */
-public final class ProgressPrinter implements BenchmarkListener {
+final class ProgressPrinter implements BenchmarkListener {
     private final PrintWriter output;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
     private long previousBytes;
 
-    public ProgressPrinter(PrintWriter output) {
+    ProgressPrinter(PrintWriter output) {
         this.output = output;
     }
 

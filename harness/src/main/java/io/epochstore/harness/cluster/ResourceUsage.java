@@ -11,7 +11,7 @@ import java.time.Duration;
 public record ResourceUsage(Duration cpuTime, long peakRssBytes) {
     public static final ResourceUsage NONE = new ResourceUsage(Duration.ZERO, 0);
 
-    public ResourceUsage plus(ResourceUsage other) {
+    ResourceUsage plus(ResourceUsage other) {
         return new ResourceUsage(cpuTime.plus(other.cpuTime), Math.max(peakRssBytes, other.peakRssBytes));
     }
 }

@@ -51,7 +51,7 @@ public final class History {
     }
 
     /** Returns all segments in order of id. */
-    public List<HistorySegment> getSegments() {
+    List<HistorySegment> getSegments() {
         return List.copyOf(segmentsById.values());
     }
 
@@ -63,12 +63,8 @@ public final class History {
         return segment;
     }
 
-    /** Returns whether {@code key}, without the store's prefix, names a segment chunk of this history. */
-    public boolean isChunkKey(String key) {
-        return findChunk(key).isPresent();
-    }
-
-    Optional<HistoryChunk> findChunk(String key) {
+    /** Returns the chunk that {@code key} names, without the store's prefix. */
+Optional<HistoryChunk> findChunk(String key) {
         if (!(ChunkKey.parse(key).orElse(null) instanceof SegmentChunkKey parsed)) {
             return Optional.empty();
         }

@@ -50,7 +50,7 @@ public final class HistoryObjects implements VirtualObjects {
     }
 
     /** Returns the objects of the bucket {@code bucketName}, or empty if the history's store has no such bucket. */
-    public static Optional<VirtualObjects> createForBucket(History history, String bucketName) {
+    static Optional<VirtualObjects> createForBucket(History history, String bucketName) {
         List<StoreUri> buckets = StoreUri.parseList(history.getPlan().storeUri());
         List<String> names = buckets.stream().map(StoreUri::bucket).toList();
         int index = names.indexOf(bucketName);

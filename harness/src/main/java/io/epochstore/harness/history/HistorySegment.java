@@ -23,11 +23,11 @@ public final class HistorySegment {
         this.content = content;
     }
 
-    public String name() {
+    String name() {
         return name;
     }
 
-    public long id() {
+    long id() {
         return id;
     }
 

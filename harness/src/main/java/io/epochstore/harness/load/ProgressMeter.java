@@ -6,18 +6,16 @@ import org.HdrHistogram.Recorder;
 
 /** Counts acknowledgements for live output. The report is computed from the trace instead. Thread-safe. */
 final class ProgressMeter {
-    private final LongAdder appendCount = new LongAdder();
     private final LongAdder sizeBytes = new LongAdder();
     private final Recorder latencyMicros = new Recorder(2);
 
     void recordAcknowledgement(AcknowledgedAppend entry) {
-        appendCount.increment();
         sizeBytes.add(entry.append().length());
         latencyMicros.recordValue(entry.acknowledgedMicros() - entry.append().scheduledMicros());
     }
 
     LoadProgress takeSnapshot(long violationCount) {
         double p99Millis = latencyMicros.getIntervalHistogram().getValueAtPercentile(99) / 1000.0;
-        return new LoadProgress(appendCount.sum(), sizeBytes.sum(), p99Millis, violationCount);
+        return new LoadProgress( sizeBytes.sum(), p99Millis, violationCount);
     }
 }

@@ -60,7 +60,7 @@ public enum FaultType {
         return category;
     }
 
-    public boolean requiresEmulator() {
+    boolean requiresEmulator() {
         return category == Category.STORE || this == ISOLATE_FROM_STORE || this == KILL_WITH_DELAYED_WRITES;
     }
 
