@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -24,6 +25,7 @@ final class ControlCommand implements Callable<Integer> {
 
     @Option(
             names = "--emulators",
+            showDefaultValue = Visibility.NEVER,
             split = ",",
             paramLabel = "URL",
             description = "The endpoint of every emulator behind the store.")

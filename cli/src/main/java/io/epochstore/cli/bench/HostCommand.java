@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -32,10 +33,15 @@ final class HostCommand implements Callable<Integer> {
     @Mixin
     private ScheduleOptions scheduleOptions;
 
-    @Option(names = "--index", required = true, paramLabel = "INDEX", description = "This host's index, from 0.")
+    @Option(
+            names = "--index",
+            showDefaultValue = Visibility.NEVER,
+            required = true,
+            paramLabel = "INDEX",
+            description = "This host's index, from 0.")
     private int nodeIndex;
 
-    @Option(names = "--port", defaultValue = "7400", description = "The node's port.")
+    @Option(names = "--port", paramLabel = "PORT", defaultValue = "7400", description = "The node's port.")
     private int port;
 
     @Option(
@@ -56,6 +62,7 @@ final class HostCommand implements Callable<Integer> {
     @Parameters(
             index = "1..*",
             paramLabel = "NODE_OPTION",
+            showDefaultValue = Visibility.NEVER,
             description = "After --, the other options of 'epochstore node'.")
     private List<String> nodeOptions = new ArrayList<>();
 

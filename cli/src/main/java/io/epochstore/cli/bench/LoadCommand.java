@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -37,6 +38,7 @@ final class LoadCommand implements Callable<Integer> {
 
     @Option(
             names = "--writer-proxies",
+            showDefaultValue = Visibility.NEVER,
             split = ",",
             paramLabel = "HOST:PORT",
             description = "HTTP proxies on other machines, over which the writers of hot segments are distributed.")

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,6 +35,7 @@ final class MergeCommand implements Callable<Integer> {
 
     @Option(
             names = "--hosts",
+            showDefaultValue = Visibility.NEVER,
             arity = "1..*",
             paramLabel = "HOST_RESULT",
             description = "The output of each 'bench host'.")
