@@ -36,7 +36,7 @@ Every ranged read of a chunk also reads its checksum table, which for pseudo-ran
 Each 64 KiB block is instead one of 16,384 windows into a random array, with precomputed checksums. The cost is that a
 block from the wrong offset passes the checker with probability 1 in 16,384.
 
-## Open: late responses on a busy machine
+## Late responses on a busy machine
 
 Benchmarks at load averages of 47 to 70 on 32 cores reported over 1% late responses, even at 5 MB/s. One guess was page
 faults on the event loops. Background threads that kept 2 GiB resident ahead of demand did not help: in three alternating
@@ -57,3 +57,4 @@ Transfers used 32 connections of a raw socket client and 8 MB objects with CRC32
 | 4 KiB PUTs, 64 connections | 31,000 per second |
 | Preload of 8 containers with 5.8 million chunks each | 5 s, 1.6 GB of tables |
 | Preload of one container with 58 million chunks, on two buckets | 21 s, 2.1 GB of tables |
+On an idle machine the cause was [a lock convoy](benchmark-validity.md).

@@ -64,7 +64,7 @@ public final class History {
     }
 
     /** Returns the chunk that {@code key} names, without the store's prefix. */
-Optional<HistoryChunk> findChunk(String key) {
+    Optional<HistoryChunk> findChunk(String key) {
         if (!(ChunkKey.parse(key).orElse(null) instanceof SegmentChunkKey parsed)) {
             return Optional.empty();
         }
