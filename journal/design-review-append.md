@@ -21,5 +21,4 @@ calls `enterIdle`, which connects again without failing the waiting calls. Calls
 ## Left as it is
 
 - The client is one package. A split would make about 30 internal classes and the exceptions' constructors public, and add a cycle.
-- `MaintenanceHost`, `MaintenanceContext` and `MaintenanceLoop` are a second job of `core.checkpoint`, and could be a package.
 - `SegmentStore` has overloads without a version, one of which only tests call.

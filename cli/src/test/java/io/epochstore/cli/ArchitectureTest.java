@@ -30,7 +30,8 @@ class ArchitectureTest {
             List.of("metadata", "takeover"),
             List.of("segment"),
             List.of("commit", "checkpoint", "read"),
-            List.of("command", "query", "tail", "compaction", "gc"),
+            List.of("command", "query", "tail", "maintenance"),
+            List.of("compaction", "gc"),
             List.of("retention", "audit", "inspect"),
             List.of("container", "fsck"));
 

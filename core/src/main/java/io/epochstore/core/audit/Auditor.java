@@ -2,12 +2,12 @@ package io.epochstore.core.audit;
 
 import io.epochstore.core.audit.AuditState.Rotation;
 import io.epochstore.core.audit.AuditState.Stage;
-import io.epochstore.core.checkpoint.MaintenanceContext;
-import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.gc.GcSettings;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.Format;
+import io.epochstore.core.maintenance.MaintenanceContext;
+import io.epochstore.core.maintenance.MaintenanceLoop;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Parallel;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package io.epochstore.core.audit;
 
 import com.google.common.base.CharMatcher;
-import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.journal.GarbageRange;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.core.maintenance.MaintenanceContext;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.runtime.Parallel;

@@ -66,7 +66,7 @@ public final class Publisher implements AutoCloseable {
         this.timer = new OneShotTimer(context.executor(), this::publishNow);
     }
 
-    /** See {@link MaintenanceHost#submit}. Thread-safe. */
+    /** Runs {@code body} once in a publication, and returns its result when its changes are durable. Thread-safe. */
     public <T> CompletableFuture<T> submitTransaction(Urgency urgency, Function<Transaction, T> body) {
         var result = new CompletableFuture<T>();
         context.executor().execute(() -> {

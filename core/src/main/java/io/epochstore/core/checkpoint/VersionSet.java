@@ -58,7 +58,7 @@ public final class VersionSet {
         return current.version();
     }
 
-    /** See {@link MaintenanceHost#whenSuperseded}. */
+    /** Returns a future that completes when a version after {@code version} is durable. */
     public CompletableFuture<Void> whenSuperseded(DurableVersion version) {
         Current latest = current;
         return latest.version().journal().offset() > version.journal().offset()

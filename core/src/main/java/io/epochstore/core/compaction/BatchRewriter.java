@@ -3,7 +3,6 @@ package io.epochstore.core.compaction;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.core.api.MemoryBudget;
-import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.checkpoint.SegmentOffset;
 import io.epochstore.core.checkpoint.Transaction;
 import io.epochstore.core.checkpoint.Urgency;
@@ -12,6 +11,7 @@ import io.epochstore.core.chunk.ChunkExtent;
 import io.epochstore.core.chunk.ChunkReader;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.core.maintenance.MaintenanceContext;
 import io.epochstore.core.metadata.ChunkReferences;
 import io.epochstore.core.metadata.ExtentRow;
 import io.epochstore.core.metadata.MetadataBatch;

@@ -1,10 +1,10 @@
 package io.epochstore.core.compaction;
 
 import io.epochstore.core.api.MemoryBudget;
-import io.epochstore.core.checkpoint.MaintenanceContext;
-import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.compaction.CompactionPlanner.Mode;
 import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.maintenance.MaintenanceContext;
+import io.epochstore.core.maintenance.MaintenanceLoop;
 import io.epochstore.runtime.Parallel;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.checkpoint.MaintenanceContext;
-import io.epochstore.core.checkpoint.MaintenanceHost;
-import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.commit.CommitClock;
 import io.epochstore.core.epoch.EpochContext;
+import io.epochstore.core.maintenance.MaintenanceContext;
+import io.epochstore.core.maintenance.MaintenanceHost;
+import io.epochstore.core.maintenance.MaintenanceLoop;
 import java.time.Duration;
 import java.util.OptionalLong;
 

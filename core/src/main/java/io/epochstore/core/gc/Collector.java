@@ -1,8 +1,8 @@
 package io.epochstore.core.gc;
 
 import io.epochstore.core.checkpoint.DurableVersion;
-import io.epochstore.core.checkpoint.MaintenanceContext;
-import io.epochstore.core.checkpoint.MaintenanceLoop;
+import io.epochstore.core.maintenance.MaintenanceContext;
+import io.epochstore.core.maintenance.MaintenanceLoop;
 import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.journal.GarbageRange;
 import io.epochstore.core.metadata.Counter;

@@ -1,12 +1,12 @@
 package io.epochstore.core.gc;
 
-import io.epochstore.core.checkpoint.MaintenanceContext;
-import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogOperation;
+import io.epochstore.core.maintenance.MaintenanceContext;
+import io.epochstore.core.maintenance.MaintenanceLoop;
 import io.epochstore.core.metadata.MetadataBatch;
 import io.epochstore.core.metadata.MetadataView;
 import java.time.Duration;

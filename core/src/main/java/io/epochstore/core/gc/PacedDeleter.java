@@ -1,6 +1,6 @@
 package io.epochstore.core.gc;
 
-import io.epochstore.core.checkpoint.MaintenanceContext;
+import io.epochstore.core.maintenance.MaintenanceContext;
 import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Clock;

@@ -1,6 +1,6 @@
 package io.epochstore.core.retention;
 
-import io.epochstore.core.checkpoint.MaintenanceContext;
+import io.epochstore.core.maintenance.MaintenanceContext;
 import io.epochstore.core.segment.LiveChunk;
 import io.epochstore.objectstore.ObjectStore;
 import java.time.Duration;

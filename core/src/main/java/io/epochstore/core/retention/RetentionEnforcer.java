@@ -2,9 +2,9 @@ package io.epochstore.core.retention;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.epochstore.core.checkpoint.MaintenanceContext;
-import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.gc.GcSettings;
+import io.epochstore.core.maintenance.MaintenanceContext;
+import io.epochstore.core.maintenance.MaintenanceLoop;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.metadata.SegmentRow;
 import io.epochstore.core.metadata.TimeIndex;

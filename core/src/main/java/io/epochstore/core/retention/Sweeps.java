@@ -1,7 +1,7 @@
 package io.epochstore.core.retention;
 
-import io.epochstore.core.checkpoint.MaintenanceContext;
 import io.epochstore.core.layout.Format;
+import io.epochstore.core.maintenance.MaintenanceContext;
 import io.epochstore.core.metadata.Counter;
 
 /** What the jobs that cycle through all segments share. */

@@ -2,10 +2,10 @@ package io.epochstore.core.retention;
 
 import com.google.common.collect.Comparators;
 import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.checkpoint.MaintenanceContext;
-import io.epochstore.core.checkpoint.MaintenanceLoop;
 import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.gc.GcSettings;
+import io.epochstore.core.maintenance.MaintenanceContext;
+import io.epochstore.core.maintenance.MaintenanceLoop;
 import io.epochstore.core.metadata.MetadataBatch;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.metadata.WriterRow;

@@ -1,6 +1,10 @@
-package io.epochstore.core.checkpoint;
+package io.epochstore.core.maintenance;
 
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.checkpoint.DurableVersion;
+import io.epochstore.core.checkpoint.SegmentOffset;
+import io.epochstore.core.checkpoint.Transaction;
+import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.layout.FencedException;
 import io.epochstore.core.layout.SegmentChunkKey;
 import java.util.List;

@@ -1,5 +1,7 @@
-package io.epochstore.core.checkpoint;
+package io.epochstore.core.maintenance;
 
+import io.epochstore.core.checkpoint.Transaction;
+import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;

@@ -1,7 +1,9 @@
-package io.epochstore.core.checkpoint;
+package io.epochstore.core.maintenance;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.checkpoint.Transaction;
+import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.FencedException;
 import io.epochstore.objectstore.ObjectStoreException;
