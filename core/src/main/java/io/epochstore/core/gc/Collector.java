@@ -1,10 +1,10 @@
 package io.epochstore.core.gc;
 
 import io.epochstore.core.checkpoint.DurableVersion;
-import io.epochstore.core.maintenance.MaintenanceContext;
-import io.epochstore.core.maintenance.MaintenanceLoop;
 import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.journal.GarbageRange;
+import io.epochstore.core.maintenance.MaintenanceContext;
+import io.epochstore.core.maintenance.MaintenanceLoop;
 import io.epochstore.core.metadata.Counter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
