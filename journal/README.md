@@ -15,3 +15,4 @@ entry describes the code of its time, so its names and figures may be outdated. 
 | Measurements | [Baseline](baseline.md), [comparison with s3stream](peer-comparison.md), [soak](soak.md) |
 | What tests found | [Container simulation](container-simulation.md), [fault workloads](fault-workloads.md), [independent check](independent-check.md), [a hung test](hung-test.md) |
 | What reviews found | [Review and fuzzing](bugs-found-by-review.md), [dependencies](dependency-review.md), [caveats](caveat-review.md) |
+| Design reviews | [append](design-review-append.md), [checker](design-review-checker.md), [deletion](design-review-deletion.md), [read](design-review-read.md), [store](design-review-store.md), [takeover](design-review-takeover.md) |

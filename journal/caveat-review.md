@@ -14,7 +14,7 @@ test, and searched the Javadoc and the logged warnings for more.
 | Versioning without expiration is a "warning" | Leak: no deletion frees space | Refused |
 | `segment retention` "keeps the other" limit | Loss: it read the policy and then replaced it, so it could restore a shorter limit that another call had just raised | `updateRetention` reads the version before the policy, and repeats on a mismatch. That needed no protocol change |
 | A retried `CreateSegment` "creates a new, empty segment" after a deletion | Wrong result | Applied at most once; see [delayed-requests.md](delayed-requests.md) |
-| The node keeps up to 4,096 offsets for each writer | Heap use outside every budget | The offsets are no longer cached |
+| The node keeps up to 4,096 offsets for each writer | Heap use outside every budget | The offsets are no longer cached, and cached rows and publications have heap budgets |
 
 Following the docs as a new user found one more wrong result: under `LC_ALL=C`, `segment list` with a non-ASCII prefix printed
 nothing and succeeded. It now fails, as a name does.
