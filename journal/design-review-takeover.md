@@ -19,7 +19,10 @@ An update goes to ZooKeeper first, which orders it, and to the store before it i
 stored resumption that the operator never saw take effect. Every node copies the newer setting over the older, which also migrates a
 pause of an earlier release. A node reads the store before it joins, and its view never returns to an older setting.
 
-Remaining: an owner that cannot reach ZooKeeper does not learn of a new pause. If an earlier release loses ZooKeeper's data after a
+The first version missed that an owner which cannot reach ZooKeeper keeps serving, and so kept truncating. Such a member now polls the store
+every 2 s. Pausing whenever ZooKeeper is unreachable was rejected, because its outage would then stop all retention.
+
+Remaining: if an earlier release loses ZooKeeper's data after a
 rollback, its update count restarts, and a stored resumption can supersede its pause at the next upgrade.
 
 ## Structure

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.RetentionPause;
 import io.epochstore.core.layout.RetentionPauseRecords;
 import io.epochstore.objectstore.ObjectStoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,20 @@ class RetentionPauseTest {
     }
 
     @Test
+    void ownerThatCannotReachZooKeeperAppliesStoredPause() {
+        var admin = cluster.getClient().getAdmin();
+        String address = cluster.getNode("node-0").getAddress();
+        UUID clusterId = UUID.fromString(admin.getTopology().join().getClusterId());
+        admin.setRetentionPaused(false).join();
+        waitForSetting(cluster.getClient(), address, false);
+        cluster.getZooKeeper().stopServer(0);
+
+        new RetentionPauseRecords(cluster.getStore(), clusterId).writeIfNewer(new RetentionPause(true, 3));
+
+        waitForSetting(cluster.getClient(), address, true);
+    }
+
+    @Test
     void nodeThatCannotReadSettingDoesNotStart() {
         cluster.getCorruptKeys().add(FIRST_KEY);
         assertThatThrownBy(() -> cluster.startNode("node-1"))
@@ -76,14 +92,18 @@ class RetentionPauseTest {
         cluster.startNode("new");
         String address = cluster.getNode("new").getAddress();
         try (EpochstoreClient client = EpochstoreClient.connect(address)) {
-            waitUntil(
-                    "every container has retentionPaused " + expectedPaused,
-                    () -> client.getAdmin().getNodeStatus(address).join().getContainersList().stream()
-                                    .filter(container -> container.getRetentionPaused() == expectedPaused)
-                                    .count()
-                            == TestCluster.CONTAINER_COUNT);
+            waitForSetting(client, address, expectedPaused);
             assertThat(client.getAdmin().getTopology().join().getRetentionPaused())
                     .isEqualTo(expectedPaused);
         }
+    }
+
+    private static void waitForSetting(EpochstoreClient client, String address, boolean expectedPaused) {
+        waitUntil(
+                "every container has retentionPaused " + expectedPaused,
+                () -> client.getAdmin().getNodeStatus(address).join().getContainersList().stream()
+                                .filter(container -> container.getRetentionPaused() == expectedPaused)
+                                .count()
+                        == TestCluster.CONTAINER_COUNT);
     }
 }

@@ -97,13 +97,18 @@ public final class Coordinator implements AutoCloseable {
         listeners.add(listener);
     }
 
-    /** Runs {@code listener}, which must not block, each time that a connection is established. */
+    /** Runs {@code listener}, which must not block, each time that a connection is established or lost. */
     void addConnectionListener(Runnable listener) {
-        curator.getConnectionStateListenable().addListener((_, state) -> {
-            if (state.isConnected()) {
-                listener.run();
-            }
-        });
+        curator.getConnectionStateListenable().addListener((_, _) -> listener.run());
+    }
+
+    boolean isConnected() {
+        return curator.getZookeeperClient().isConnected();
+    }
+
+    /** Puts {@code storedPause} into this member's view if it is newer, even while ZooKeeper is unreachable. */
+    void mergeRetentionPause(RetentionPause storedPause) {
+        executor.execute(() -> publishView(view.mergeRetentionPause(storedPause)));
     }
 
     /** Blocks until a view satisfies {@code condition}, and returns it, or empty after {@code timeout}. */
@@ -205,11 +210,15 @@ public final class Coordinator implements AutoCloseable {
         // An assignment that was restored from an outdated copy must not resume retention.
         ClusterView latest = znodes.readView(view, registrationsWatched).mergeRetentionPause(view.getRetentionPause());
         ticksSinceResponse.set(0);
+        publishView(latest);
+        return latest;
+    }
+
+    private void publishView(ClusterView latest) {
         if (!latest.equals(view)) {
             view = latest;
             listeners.forEach(listener -> listener.accept(latest));
         }
-        return latest;
     }
 
     private <T> CompletableFuture<T> submitRequest(Callable<T> request) {
@@ -221,7 +230,7 @@ public final class Coordinator implements AutoCloseable {
     }
 
     private <T> T executeRequest(Callable<T> request) {
-        if (!curator.getZookeeperClient().isConnected()) {
+        if (!isConnected()) {
             throw new CoordinationException("ZooKeeper is unreachable");
         }
         try {

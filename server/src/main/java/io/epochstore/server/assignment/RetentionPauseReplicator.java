@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * store, where it survives the loss of ZooKeeper's data. Thread-safe.
  *
  * <p>Every member compares the two after each update and each reconnection. That completes the update of a member that
- * crashed between its two writes, or whose release writes only the assignment.
+ * crashed between its two writes, or whose release writes only the assignment. A member that cannot reach ZooKeeper keeps
+ * serving, so it polls the store.
  */
 public final class RetentionPauseReplicator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RetentionPauseReplicator.class);
@@ -96,11 +97,14 @@ public final class RetentionPauseReplicator implements AutoCloseable {
     private void replicateOrReschedule() {
         try {
             replicateSetting();
+            if (coordinator.isConnected()) {
+                return;
+            }
         } catch (ObjectStoreException | CoordinationException failure) {
             LOG.warn("Replication of the retention pause failed: {}", failure.getMessage());
-            tasks.sleep(RETRY_DELAY);
-            replicationTask.schedule();
         }
+        tasks.sleep(RETRY_DELAY);
+        replicationTask.schedule();
     }
 
     /** Replaces the older copy with the newer one. */
@@ -110,6 +114,7 @@ public final class RetentionPauseReplicator implements AutoCloseable {
         if (assigned.supersedes(stored)) {
             records.writeIfNewer(assigned);
         } else if (stored.supersedes(assigned)) {
+            coordinator.mergeRetentionPause(stored);
             coordinator.updateAssignment(() -> coordinator.getView().mergeRetentionPause(stored), _ -> {});
         }
     }
