@@ -85,7 +85,8 @@ A third of the simulation's seeds now suspend machines, and a client's estimate 
 |---|---|---|
 | Suspensions | None in 600 | None in 600 |
 | And the read-back looks up the creation times of appends | 43 | 939 |
-| And a resumed node's first requests are delayed | 1 | 155 |
+| And a resumed node's first requests are delayed | 1, and 859 on a later commit | 155 |
+| And one machine at a time, since most of such a run had no running owner | 97 | 223 |
 
 With the previous `core`, 3 of 1,000 seeds fail, and so do the four suspension cases added to `WrongClockTest`.
 

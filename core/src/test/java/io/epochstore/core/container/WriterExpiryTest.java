@@ -15,17 +15,18 @@ import org.junit.jupiter.api.Test;
 
 class WriterExpiryTest {
 
+    private static final GcSettings DEFAULT = GcSettings.DEFAULT;
+    private static final ContainerConfig ONE_MINUTE_TIMEOUT = ContainerConfig.DEFAULT.withGc(new GcSettings(
+            DEFAULT.interval(),
+            /* batchSize= */ 1,
+            DEFAULT.maxClockSkew(),
+            Duration.ofMinutes(1),
+            DEFAULT.fencedEpochAuditDelays(),
+            DEFAULT.auditRotationInterval()));
+
     @Test
     void idleWriterExpiresOnlyAfterItsLastAppendIsTruncated() {
-        GcSettings defaults = GcSettings.DEFAULT;
-        var settings = new GcSettings(
-                defaults.interval(),
-                1,
-                defaults.maxClockSkew(),
-                Duration.ofMinutes(1),
-                defaults.fencedEpochAuditDelays(),
-                defaults.auditRotationInterval());
-        runScenario(ContainerConfig.DEFAULT.withGc(settings), cluster -> {
+        runScenario(ONE_MINUTE_TIMEOUT, cluster -> {
             Container first = cluster.openContainer("a");
             Writer truncated = cluster.createSegment(first, "truck");
             Writer retained = cluster.openWriter(first, truncated.segmentId(), new UUID(0, 2));
@@ -38,6 +39,22 @@ class WriterExpiryTest {
             cluster.assertFailure(
                     ErrorCode.WRITER_NOT_FOUND, cluster.startAppend(second, truncated.newAppend(1, "one")));
             assertThat(cluster.append(second, retained.newAppend(1, "two"))).isEqualTo(3);
+        });
+    }
+
+    @Test
+    void retryOfACachedWriterWhoseRowHasExpiredIsNotAppliedAgain() {
+        runScenario(ONE_MINUTE_TIMEOUT, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "one"));
+            cluster.await(container.truncateSegment(writer.segmentId(), 3));
+            cluster.sleepMillis(180_000);
+
+            Writer reopened = cluster.openWriter(container, writer.segmentId(), writer.writerId());
+            cluster.assertFailure(
+                    ErrorCode.SEQUENCE_TOO_OLD, cluster.startAppend(container, reopened.newAppend(1, "one")));
+            assertThat(cluster.append(container, reopened.newAppend(2, "two"))).isEqualTo(3);
         });
     }
 

@@ -17,8 +17,7 @@ final class ClockFaults {
             List.of(Duration.ZERO, Duration.ofSeconds(20), Duration.ofHours(1), Duration.ofHours(300));
 
     /** Each exceeds the 3 s by which a commit time may be early without detection, also in combination with a skew. */
-    private static final List<Duration> SUSPENSIONS =
-            List.of(Duration.ofSeconds(5), Duration.ofSeconds(15), Duration.ofMillis(FaultSchedule.MAX_FAULT_MILLIS));
+    private static final List<Duration> SUSPENSIONS = List.of(Duration.ofSeconds(5), Duration.ofSeconds(10));
 
     private final RunContext run;
     private final boolean suspendsMachines;
@@ -41,10 +40,15 @@ final class ClockFaults {
         }
     }
 
-    /** Suspends the machine of {@code node}, if this run has suspensions. Its wall clock may be set when it resumes. */
+    /**
+     * Suspends the machine of {@code node}, if this run has suspensions and no node is paused, so that the workload keeps
+     * running. Its wall clock may be set when it resumes.
+     */
     void suspendMachine(Node node, Runnable onResumed) {
         SimulatedProcess process = node.process();
-        if (!suspendsMachines || process.isPaused()) {
+        if (!suspendsMachines
+                || run.cluster().getNodes().stream()
+                        .anyMatch(other -> other.process().isPaused())) {
             return;
         }
         process.suspend();

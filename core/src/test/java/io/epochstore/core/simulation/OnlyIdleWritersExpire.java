@@ -15,6 +15,13 @@ final class OnlyIdleWritersExpire implements Invariant {
         for (OffsetLost loss : history.getEvents(OffsetLost.class)) {
             require(loss.payload().createMillis() <= loss.cutoffMillis(), "%s precedes the idle timeout", loss);
             require(loss.minEndOffset() <= loss.laterStartOffset(), "%s although the append is retained", loss);
+            for (Acknowledged append : history.getEvents(Acknowledged.class)) {
+                require(
+                        !append.payload().equals(loss.payload()) || append.getEndOffset() <= loss.laterStartOffset(),
+                        "%s although %s is retained",
+                        loss,
+                        append);
+            }
         }
         for (WriterExpired expiry : history.getEvents(WriterExpired.class)) {
             require(expiry.openMillis() <= expiry.cutoffMillis(), "%s precedes the idle timeout", expiry);

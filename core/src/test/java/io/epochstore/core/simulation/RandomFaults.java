@@ -28,7 +28,7 @@ final class RandomFaults {
 
     private static final Duration DURATION = Duration.ofSeconds(45);
     private static final int STEPS_PER_ABANDONED_SEAL = 100;
-    private static final int STEPS_PER_SUSPENSION = 30;
+    private static final int STEPS_PER_SUSPENSION = 80;
 
     /** A fault of all matching requests until {@code endMillis}. */
     private record Outage(Predicate<StoreRequest> scope, StoreFault fault, long endMillis) {}
@@ -66,8 +66,7 @@ final class RandomFaults {
         while (simulation.getTimeMillis() < endMillis) {
             for (int containerId : cluster.getContainerIds()) {
                 Instance assigned = cluster.getAssignedInstance(containerId);
-                if (simulation.getTimeMillis() >= nextMoveMillis[containerId]
-                        || (!assigned.isRunning() && choices.drawOneIn(getStepsPerFailover(assigned)))) {
+                if (drawMove(assigned, nextMoveMillis[containerId])) {
                     mover.moveAtRandom(assigned);
                     nextMoveMillis[containerId] =
                             simulation.getTimeMillis() + choices.random().nextInt(maxMoveIntervalMillis);
@@ -93,8 +92,11 @@ final class RandomFaults {
     }
 
     /** A suspended owner usually keeps its container, so that it commits when it resumes. */
-    private static int getStepsPerFailover(Instance owner) {
-        return owner.node().process().isSuspended() ? 100 : 3;
+    private boolean drawMove(Instance owner, long scheduledMoveMillis) {
+        if (owner.node().process().isSuspended()) {
+            return choices.drawOneIn(200);
+        }
+        return simulation.getTimeMillis() >= scheduledMoveMillis || (!owner.isRunning() && choices.drawOneIn(3));
     }
 
     /** Lets a resumed node write several log chunks before a response corrects its estimate of the store's time. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ListPage;
+import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.runtime.SystemEnvironment;
@@ -34,6 +35,17 @@ class S3ResponsesTest {
     private final ObjectStore store = stores.getStore();
 
     S3ResponsesTest() throws IOException {}
+
+    @ParameterizedTest
+    @CsvSource({"Last-Modified, 1000", "Other-Header, 9000"})
+    void creationTimeIsLastModifiedOrElseTheDate(String headerName, long expectedMillis) {
+        server.setResponse(
+                200, "x", headerName + ": Thu, 01 Jan 1970 00:00:01 GMT", "Date: Thu, 01 Jan 1970 00:00:09 GMT");
+
+        try (ObjectContent content = store.read("key", ByteRange.all()).orElseThrow()) {
+            assertThat(content.creationTimeMillis()).isEqualTo(expectedMillis);
+        }
+    }
 
     @ParameterizedTest
     @CsvSource({
