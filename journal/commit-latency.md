@@ -95,6 +95,11 @@ answered requests fill a token bucket, so a congested store gets at most 5% more
 
 As modelled, hedging buys little without stalls. The fixed delays exhausted the PUT budget; a larger one was not tried.
 
+Hedging later failed `verify zombie` on MinIO, in one of three runs: the takeover took 61 s instead of 31. Both copies of one log PUT had
+stalled, and each held the key's lock until its own 30 s timeout. A copy now follows a GET of the key, which waits behind that lock, and
+otherwise adds one GET's latency to a hedge. The figures above predate it. Closing the original's connection was rejected, since a stalled
+network path does not deliver the close either.
+
 ## Cold rows
 
 A batch that waits for a row delays its container's later batches. A local run with two nodes, ten requested moves and a kill

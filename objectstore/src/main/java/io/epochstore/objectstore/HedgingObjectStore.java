@@ -5,6 +5,7 @@ import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Sends a second copy of a slow request to one bucket, and returns the first definite answer. A stalled connection then
@@ -45,6 +46,7 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
         return creates.sendRequest(
                 content.readableBytes(),
                 () -> delegate.createAsync(key, content, callerScheduler),
+                () -> probeAndCreate(key, content),
                 _ -> {},
                 content.retain()::release);
     }
@@ -58,10 +60,19 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
         if (sizeBytes > MAX_HEDGED_BYTES) {
             return delegate.read(key, range);
         }
+        Supplier<CompletableFuture<Optional<ObjectContent>>> startRead =
+                () -> delegate.readAsync(key, range, scheduler);
         return scheduler.await(reads.sendRequest(
-                sizeBytes,
-                () -> delegate.readAsync(key, range, scheduler),
-                content -> content.ifPresent(ObjectContent::close),
-                () -> {}));
+                sizeBytes, startRead, startRead, content -> content.ifPresent(ObjectContent::close), () -> {}));
+    }
+
+    /**
+     * MinIO locks a key until its upload ends or times out, so two stalled copies would delay a successor's seal twice as
+     * long. The probe waits for that lock, and the copy is not sent meanwhile.
+     */
+    private CompletableFuture<CreateResult> probeAndCreate(String key, ByteBuf content) {
+        return scheduler.fork(
+                "hedged-create",
+                () -> delegate.exists(key) ? CreateResult.ALREADY_EXISTS : delegate.create(key, content));
     }
 }

@@ -47,20 +47,22 @@ final class RequestHedger {
     /**
      * Returns the first answer to at most two attempts, or the last failure. Does not block.
      *
-     * @param startAttempt must not block
+     * @param startOriginal must not block
+     * @param startCopy must not block
      * @param discardAnswer receives the answer of the slower attempt
      * @param onFinished runs once no attempt is in flight or will start
      */
     <T> CompletableFuture<T> sendRequest(
             long sizeBytes,
-            Supplier<CompletableFuture<T>> startAttempt,
+            Supplier<CompletableFuture<T>> startOriginal,
+            Supplier<CompletableFuture<T>> startCopy,
             Consumer<T> discardAnswer,
             Runnable onFinished) {
-        var request = new Request<>(sizeBytes, startAttempt, discardAnswer, onFinished);
+        var request = new Request<>(sizeBytes, startCopy, discardAnswer, onFinished);
         if (addRequest(request)) {
             environment.scheduler().start("hedge-watcher", this::watchDeadlines);
         }
-        request.sendAttempt();
+        request.sendAttempt(startOriginal);
         return request.result;
     }
 
@@ -78,7 +80,7 @@ final class RequestHedger {
     private void watchDeadlines() {
         do {
             environment.scheduler().sleep(getTimeToNextDeadline());
-            takeOverdueRequests().forEach(Request::sendAttempt);
+            takeOverdueRequests().forEach(Request::sendCopy);
         } while (!tryStopWatcher());
     }
 
@@ -123,7 +125,7 @@ final class RequestHedger {
 
     private final class Request<T> {
         private final long sizeBytes;
-        private final Supplier<CompletableFuture<T>> startAttempt;
+        private final Supplier<CompletableFuture<T>> startCopy;
         private final Consumer<T> discardAnswer;
         private final Runnable onFinished;
         private final long startNanos = environment.clock().nanoTime();
@@ -133,11 +135,11 @@ final class RequestHedger {
 
         Request(
                 long sizeBytes,
-                Supplier<CompletableFuture<T>> startAttempt,
+                Supplier<CompletableFuture<T>> startCopy,
                 Consumer<T> discardAnswer,
                 Runnable onFinished) {
             this.sizeBytes = sizeBytes;
-            this.startAttempt = startAttempt;
+            this.startCopy = startCopy;
             this.discardAnswer = discardAnswer;
             this.onFinished = onFinished;
         }
@@ -154,7 +156,11 @@ final class RequestHedger {
             return 1 + sizeBytes / DOUBLE_LATENCY_BYTES;
         }
 
-        void sendAttempt() {
+        void sendCopy() {
+            sendAttempt(startCopy);
+        }
+
+        void sendAttempt(Supplier<CompletableFuture<T>> startAttempt) {
             try {
                 Futures.addCallback(startAttempt.get(), this::onAnswer, this::onFailure);
             } catch (RuntimeException failure) {

@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class HedgingObjectStoreTest {
     private static final Duration STALL = Duration.ofMinutes(1);
@@ -31,29 +33,40 @@ class HedgingObjectStoreTest {
         assertThat(store.getRequestCount(Operation.READ)).isEqualTo(1);
     }
 
-    @Test
-    void hedgeAnswersStalledRequests() {
-        stallOriginals(new StoreFault.None());
-        assertThat(createAndRead()).isLessThan(Duration.ofSeconds(2));
+    @ParameterizedTest
+    @EnumSource(names = {"CREATE", "READ"})
+    void hedgeAnswersStalledRequests(Operation operation) {
+        stallOriginal(operation, new StoreFault.None());
+        assertThat(createAndRead()).isLessThan(Duration.ofSeconds(1));
     }
 
     @Test
     void hedgeAnswersStalledReadOfWholeObject() {
-        stallOriginals(new StoreFault.None());
+        stallOriginal(Operation.READ, new StoreFault.None());
         assertThat(runClient((client, _, _) -> client.readBytes("key", ByteRange.all())))
                 .isLessThan(Duration.ofSeconds(1));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CREATE", "READ"})
+    void failedHedgeDoesNotFailTheRequest(Operation operation) {
+        stallOriginal(operation, new StoreFault.Fail(Kind.TRANSIENT));
+        assertThat(createAndRead()).isGreaterThan(STALL);
+        assertThat(store.getRequestCount(operation)).isEqualTo(2);
+    }
+
     @Test
-    void failedHedgeDoesNotFailTheRequest() {
-        stallOriginals(new StoreFault.Fail(Kind.TRANSIENT));
-        assertThat(createAndRead()).isGreaterThan(STALL.multipliedBy(2));
+    void createIsNotCopiedWhileTheStoreLocksItsKey() {
+        store.setFaultInjector(_ -> new StoreFault.Delay(STALL));
+        createAndRead();
+        assertThat(store.getRequestCount(Operation.CREATE)).isEqualTo(1);
     }
 
     @Test
     void requestFailsWhenBothAttemptsFail() {
         store.setLatencyModel(_ -> Duration.ofSeconds(5));
-        store.setFaultInjector(_ -> new StoreFault.Fail(Kind.TRANSIENT));
+        store.setFaultInjector(request ->
+                request.operation() == Operation.CREATE ? new StoreFault.Fail(Kind.TRANSIENT) : new StoreFault.None());
 
         runClient((client, _, allocator) -> {
             ByteBuf content = allocator.buffer().writeByte(7);
@@ -74,8 +87,9 @@ class HedgingObjectStoreTest {
     }
 
     @Test
-    void budgetBoundsTheCopiesWhenEveryRequestStalls() {
-        store.setFaultInjector(_ -> new StoreFault.Delay(STALL));
+    void budgetBoundsTheCopiesWhenEveryCreateStalls() {
+        store.setFaultInjector(request ->
+                request.operation() == Operation.CREATE ? new StoreFault.Delay(STALL) : new StoreFault.None());
 
         runClient((client, scheduler, allocator) -> {
             ByteBuf content = allocator.buffer().writeZero(3 << 20);
@@ -89,9 +103,13 @@ class HedgingObjectStoreTest {
         assertThat(store.getRequestCount(Operation.CREATE)).isEqualTo(12);
     }
 
-    private void stallOriginals(StoreFault hedgeFault) {
-        store.setFaultInjector(request ->
-                store.getRequestCount(request.operation()) % 2 == 0 ? new StoreFault.Delay(STALL) : hedgeFault);
+    private void stallOriginal(Operation operation, StoreFault hedgeFault) {
+        store.setFaultInjector(request -> {
+            if (request.operation() != operation) {
+                return new StoreFault.None();
+            }
+            return store.getRequestCount(operation) == 0 ? new StoreFault.Delay(STALL) : hedgeFault;
+        });
     }
 
     /** Returns the simulated duration of both calls. */
