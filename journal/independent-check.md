@@ -226,6 +226,17 @@ segments, with churn, readers and 45 s of retention. The new build recorded 14 s
 Afterwards all nodes were killed, ZooKeeper was erased and the emulators lost power. New processes served the read-backs, and `fsck`
 read every retained byte. The limit of a call was 30 s, less the scheduled downtime of ZooKeeper; the store's downtime was not subtracted.
 
+### Runs
+
+| Run and seed | Commit | History entries | Load, GB | Takeovers | Longest call | Violations |
+|---|---|---|---|---|---|---|
+| 1, 21100 | 2c290de | 3,900,417 | 45.7 | 226 | 31.5 s | **1** of latency |
+| 2, 21200 | 9c3c771 | 3,881,844 | 45.7 | 214 | 130.8 s | **2,028** of latency |
+| 3, 21300 | 7ae47f9 | 4,189,315 | 51.7 | 223 | 34.9 s | **1** wrong answer, **1** of latency |
+
+The recorders used the next two seeds. In no run did the generators' checks or `fsck` find a wrong, lost, leaked or missing byte or object.
+The generators were late in runs 1 and 2, which invalidates only their performance figures.
+
 ### Failures
 
 **Run 1: the latency check was wrong.** A subscription caught up over 646 MB in 31.5 s while no machine fault was active. The check timed
@@ -243,3 +254,18 @@ failed likewise in run 1, unnoticed, since the other restored the quorum.
 
 **Run 1: failover overloaded a cold node (changed in 26d64f2).** A node that had been live for 3 to 10 s got five of the eleven containers
 of two failed nodes. Its takeovers took 2.3 to 5.7 s, against 0.3 to 0.5 s elsewhere, and appends stalled for 16.7 s.
+
+**Run 3: a create that reported "no effect" had applied.** Since 6b294a6 the client omitted the optional `expected_version` from its first
+attempt, which the node therefore did not check, while the client assumed that it could not apply. Our reading of that commit had missed
+this. `drainNode` had the same omission, already in eb8712b.
+
+**Run 3: a slow subscription (not changed).** It caught up over 240 MB in 33.5 s, with no stall above 2.6 s, while half of the nodes had failed. Transfers
+above 100 MB ran at either 7 to 17 or 22 to 140 MB/s. That fits the throttling of read-ahead while commits are slow, but no experiment isolated it.
+No document promises a rate under overload. We did not relax the check a second time.
+
+Run 3 exercised the ZooKeeper fix: both servers restored their snapshot. Its faults left no connection within its handshake, so four new recorders
+then ran while all nodes were paused, partitioned and powered off (seeds 21303 to 21306). Fourteen such sockets existed, and none 16 s later. The longest
+call took 16.3 s. The only violations were four more of the create.
+
+**The earlier append of 51 s did not recur.** With its seed and budgets, eb8712b had a slowest append of 7.4 s on 3 shared cores, and 6.3 s on 24, at load
+averages of 35 to 58. Fewer cores alone therefore do not explain it, and its cause remains unknown.
