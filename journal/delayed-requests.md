@@ -40,6 +40,10 @@ trips, as a client's first in each container already did. After a lost reply, th
 of the name in three cases: a deletion with the same hash (1 in 1,024), a checkpoint and then a takeover, or two takeovers of an idle
 container, each before the retry is answered.
 
+The first version of this change was itself wrong. Removing the cache left the optional field absent in the first attempt, which a node
+then applied unchecked. The scripted node did not notice, nor did two reviews; `CreatesApplyAtMostOnce` did, on real machines. `drainNode` had
+always had the same defect. `UnaryOperation` now sets version 0 for every versioned call.
+
 Review found that `SEGMENT_EXISTS` or `SEGMENT_NOT_FOUND` can answer the retry of a call that applied to a segment which was then
 deleted. Reporting an unknown outcome there would hide the one fact that the caller needs, and no effect survives the deletion, so
 `RequestRefusedException` now states exactly that.

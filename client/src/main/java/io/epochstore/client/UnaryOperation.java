@@ -22,7 +22,9 @@ final class UnaryOperation<Q, R> extends RoutedOperation implements NodeCall.Han
     private UnaryOperation(Transport transport, Destination destination, UnaryMethod<Q, R> method, Q request) {
         super(transport, destination);
         this.method = method;
-        this.request = request;
+        VersionCheck<Q> check = method.versionCheck();
+        // A node does not check an absent version, so the first attempt must state 0.
+        this.request = check == null ? request : check.versionSetter().apply(request, 0L);
     }
 
     /**

@@ -7,8 +7,8 @@ import java.util.function.BiFunction;
  * during the call, and only a call that is still in progress can state a newer one.
  *
  * @param versionSetter returns a request with the given {@code expected_version}
- * @param overwrites whether applying a request twice could undo another caller's change. The first request must then
- *     state version 0, which never matches.
+ * @param overwrites whether applying a request twice could undo another caller's change. Version 0, which the first
+ *     attempt states, must then never match.
  */
 record VersionCheck<Q>(BiFunction<Q, Long, Q> versionSetter, boolean overwrites) {
     static <Q> VersionCheck<Q> ofRepeatable(BiFunction<Q, Long, Q> versionSetter) {

@@ -44,6 +44,16 @@ class RetrySafetyTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void firstAttemptStatesVersionZeroBecauseAnAbsentOneIsUnchecked() throws Exception {
+        assertThat(client.createSegment(findNameInFirstContainer())).isNotDone();
+
+        var request = nodeA.creates.take().request();
+
+        assertThat(request.hasExpectedVersion()).isTrue();
+        assertThat(request.getExpectedVersion()).isZero();
+    }
+
+    @Test
     void createIsNotRepeatedAfterItsNameWasDeleted() throws Exception {
         var result = client.createSegment(findNameInFirstContainer());
         nodeA.creates.take().complete(createMismatch(4));
