@@ -93,3 +93,11 @@ With the previous `core`, 3 of 1,000 seeds fail, and so do the four suspension c
 The first version had a bug that 1,600 runs missed; an unrelated mutant changed the schedule and showed it. An interval now
 starts at the store's time, so one without commits can start above the last commit time, and a successor's opening left that
 start unchanged. Opening now lowers it. With about ten times the clock steps, 3,000 seeds then had no early time.
+
+## A store clock that is far ahead
+
+One wrong `Date`, now of any bucket, pushed commit times ahead and delayed all later expiry by its error. The 30 s rule is now
+symmetric: commits take the earlier clock within a suspect interval, and an interval that ends in the future is closed once
+the clocks agree. The cost is that lookups are coarse while a node is over 30 s behind, as they were while it is ahead.
+`findOffsetFollowsStoreClockThroughTablesAndLog` therefore uses a skew of 25 s instead of 5 h. With about ten times the clock
+steps, 1,900 seeds pass.

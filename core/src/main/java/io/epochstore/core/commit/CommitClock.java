@@ -9,9 +9,9 @@ import java.util.OptionalLong;
 /**
  * Assigns commit times, which never decrease. Confined to the epoch's executor.
  *
- * <p>A commit time is the later of the node's clock and the store's, so one wrong clock cannot make it early. A node that
- * is over {@code maxSkew} ahead is not followed, since an error of years would stop age retention for years. The store's
- * clock may be the wrong one, however, so times are then assigned only within a durable, open suspect interval.
+ * <p>A commit time is the later of the node's clock and the store's, so one wrong clock cannot make it early. A clock that
+ * is over {@code maxSkew} ahead of the other is not followed, since an error of years would stop age retention for years.
+ * The other may be the wrong one, however, so times are then assigned only within a durable, open suspect interval.
  *
  * <p>After a suspension of the machine, the node's clock and its estimate of the store's can both be behind. {@link
  * LiveChunk#getEffectiveCommitTimeMillis} detects that.
@@ -44,10 +44,10 @@ public final class CommitClock {
     OptionalLong tryAssignTimeMillis() {
         long nodeMillis = clock.currentTimeMillis();
         long storeMillis = readStoreTimeMillis();
-        if (nodeMillis - storeMillis <= maxSkewMillis) {
+        if (Math.abs(nodeMillis - storeMillis) <= maxSkewMillis) {
             advanceTo(Math.max(nodeMillis, storeMillis));
         } else if (intervalState == IntervalState.OPEN) {
-            advanceTo(storeMillis);
+            advanceTo(Math.min(nodeMillis, storeMillis));
         } else {
             return OptionalLong.empty();
         }
@@ -64,7 +64,7 @@ public final class CommitClock {
             return OptionalLong.empty();
         }
         intervalState = IntervalState.OPENING;
-        advanceTo(Math.max(lastTimeMillis + 1, readStoreTimeMillis()));
+        advanceTo(Math.max(lastTimeMillis + 1, Math.min(clock.currentTimeMillis(), readStoreTimeMillis())));
         return OptionalLong.of(lastTimeMillis);
     }
 

@@ -7,17 +7,20 @@ import io.epochstore.core.maintenance.MaintenanceContext;
 import io.epochstore.core.maintenance.MaintenanceHost;
 import io.epochstore.core.maintenance.MaintenanceLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
  * Stores the suspect intervals of the {@link CommitClock}. Expiry and lookups by time treat the commits of an interval as
- * made at its end. The first owner that sees the clocks agree closes it, which may be a successor.
+ * made at its end. The first owner that sees the clocks agree closes it, which may be a successor. It likewise
+ * closes an interval that a checkpoint ended in the future, because the store's clock was ahead.
  */
 final class SuspectIntervalRecorder {
+    private static final int MAX_CLOSED_INTERVALS = 4096;
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
-    /** Opening an interval wakes the loop, so it has no work while none is open. */
-    private static final Duration IDLE_INTERVAL = Duration.ofDays(1);
+    /** The delay while no interval ends this far ahead. Opening one wakes the loop, but a checkpoint does not. */
+    private static final Duration IDLE_INTERVAL = Duration.ofMinutes(1);
 
     private final EpochContext context;
     private final MaintenanceHost host;
@@ -51,7 +54,13 @@ final class SuspectIntervalRecorder {
     }
 
     private Duration closeIntervalIfClocksAgree() {
-        if (!host.readDurable(version -> version.metadata().hasOpenSuspectInterval())) {
+        // Listing them before the clocks are read spares the interval of any later commit.
+        long minEndMillis = context.environment().clock().currentTimeMillis() + IDLE_INTERVAL.toMillis();
+        List<Long> oldEndsMillis = host.readDurable(version -> version.metadata()
+                .scanSuspectEnds(minEndMillis)
+                .limit(MAX_CLOSED_INTERVALS)
+                .toList());
+        if (oldEndsMillis.isEmpty()) {
             return IDLE_INTERVAL;
         }
         // The executor orders this against commits: later ones are not suspect, or open another interval.
@@ -60,7 +69,8 @@ final class SuspectIntervalRecorder {
             return POLL_INTERVAL;
         }
         loop.commitTransaction(
-                Urgency.IMMEDIATE, transaction -> transaction.rows().closeSuspectInterval(endMillis.getAsLong()));
-        return IDLE_INTERVAL;
+                Urgency.IMMEDIATE,
+                transaction -> transaction.rows().closeSuspectIntervals(oldEndsMillis, endMillis.getAsLong()));
+        return POLL_INTERVAL;
     }
 }

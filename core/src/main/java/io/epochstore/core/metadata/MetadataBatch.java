@@ -40,10 +40,12 @@ public final class MetadataBatch extends MetadataView {
         addSuspectInterval(startMillis, OPEN_END_MILLIS);
     }
 
-    /** Records that all commits of the open suspect interval really happened at or before {@code endMillis}. */
-    public void closeSuspectInterval(long endMillis) {
-        addSuspectInterval(findSuspectStartMillis(OPEN_END_MILLIS).orElseThrow(), endMillis);
-        changes.delete(encodeSuspectIntervalKey(OPEN_END_MILLIS));
+    /** Records that all commits of the suspect intervals that end at {@code oldEndsMillis} happened by {@code endMillis}. */
+    public void closeSuspectIntervals(List<Long> oldEndsMillis, long endMillis) {
+        findSuspectStartMillis(endMillis).ifPresent(startMillis -> addSuspectInterval(startMillis, endMillis));
+        oldEndsMillis.stream()
+                .filter(end -> end > endMillis)
+                .forEach(end -> changes.delete(encodeSuspectIntervalKey(end)));
     }
 
     /** Records that commits with times from {@code startMillis} on may really have happened as late as {@code endMillis}. */

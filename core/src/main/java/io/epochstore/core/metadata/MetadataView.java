@@ -61,8 +61,10 @@ public sealed class MetadataView permits MetadataBatch {
         return Math.min(timeMillis, findSuspectStartMillis(timeMillis).orElse(timeMillis));
     }
 
-    public boolean hasOpenSuspectInterval() {
-        return rows.get(encodeSuspectIntervalKey(OPEN_END_MILLIS)).isPresent();
+    /** Scans the ends of the suspect intervals from {@code minEndMillis} on. That of an open interval is the last. */
+    public Stream<Long> scanSuspectEnds(long minEndMillis) {
+        return rows.scan(encodeSuspectIntervalKey(minEndMillis), Table.COUNTERS.getEnd(Counter.SUSPECT_INTERVAL_CODE))
+                .map(row -> codec.decodeKeyField(row.getKey(), 1));
     }
 
     /**
@@ -77,12 +79,12 @@ public sealed class MetadataView permits MetadataBatch {
                 .findFirst();
     }
 
-    /** Returns the ends of the suspect intervals that start after {@code startMillis} and end by {@code endMillis}. */
+    /** Returns the ends of the suspect intervals within the range from {@code startMillis} to {@code endMillis}. */
     List<Long> findSuspectEndsWithin(long startMillis, long endMillis) {
         return rows.scan(
                         encodeSuspectIntervalKey(startMillis),
                         Table.COUNTERS.getEnd(Counter.SUSPECT_INTERVAL_CODE, endMillis))
-                .filter(row -> codec.decodeNumber(row) > startMillis)
+                .filter(row -> codec.decodeNumber(row) >= startMillis)
                 .map(row -> codec.decodeKeyField(row.getKey(), 1))
                 .toList();
     }

@@ -127,7 +127,7 @@ class SegmentOperationsTest {
     @Test
     void findOffsetFollowsStoreClockThroughTablesAndLog() {
         runScenario(cluster -> {
-            Duration skew = Duration.ofHours(5);
+            Duration skew = Duration.ofSeconds(25);
             cluster.store.setClockSkew(skew);
             Container container = cluster.openContainer("a");
             Writer writer = cluster.createSegment(container, "truck");

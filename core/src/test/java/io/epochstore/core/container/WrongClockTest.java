@@ -219,6 +219,22 @@ class WrongClockTest {
     }
 
     @Test
+    void storeClockThatWasFarAheadDelaysExpiryOnlyUntilItsCorrection() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, new RetentionPolicy(300_000, 0));
+            cluster.store.setClockSkew(Duration.ofDays(365));
+            cluster.append(container, writer.newAppend(1, "data"));
+            cluster.store.setClockSkew(Duration.ZERO);
+
+            cluster.sleepMillis(295_000);
+            assertThat(cluster.getStartOffset(container, writer)).isZero();
+            cluster.sleepMillis(120_000);
+            assertThat(cluster.getStartOffset(container, writer)).isEqualTo(4);
+        });
+    }
+
+    @Test
     void lateTakeoverKeepsTheCommitTimesOfTheInheritedLog() {
         runScenario(cluster -> {
             Container first = cluster.openContainer("a");
