@@ -87,7 +87,6 @@ public final class AdminClient {
         MoveContainerRequest request = MoveContainerRequest.newBuilder()
                 .setContainerId(containerId)
                 .setTargetNodeId(targetNodeId)
-                .setExpectedVersion(0)
                 .build();
         return sendRequest(() -> anyNode, MOVE, request, requestTimeout).thenApply(MoveContainerResponse::getRoute);
     }
