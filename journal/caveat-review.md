@@ -10,6 +10,7 @@ test, and searched the Javadoc and the logged warnings for more.
 |---|---|---|
 | After a suspension, age retention "can expire its next appends early" | Loss | Each checkpoint compares commit times with the store's time; see [commit-clock.md](commit-clock.md) |
 | "If the nodes were lost too, repeat any `cluster pause-retention`" | Loss: retention runs within seconds of a takeover, before an operator can repeat anything | The pause is an object in the store, which an owner without ZooKeeper polls |
+| After a store clock was ahead, later appends "expire that much late" | Leak: one wrong `Date` header delays all later expiry by its error | Commits take the earlier clock while the two disagree |
 | A bucket check that fails "logs a warning" | Loss: one 503 let a node start under an expiring lifecycle rule | The check is retried, and an unreadable setting is refused |
 | Versioning without expiration is a "warning" | Leak: no deletion frees space | Refused |
 | `segment retention` "keeps the other" limit | Loss: it read the policy and then replaced it, so it could restore a shorter limit that another call had just raised | `updateRetention` reads the version before the policy, and repeats on a mismatch. That needed no protocol change |
@@ -24,7 +25,6 @@ nothing and succeeded. It now fails, as a name does.
 | Caveat | Consequence |
 |---|---|
 | `cluster pause-retention` returns before every owner has applied the pause | An owner that cannot reach ZooKeeper can truncate bytes that are past their limit for about 6 s longer. `gc status` shows when it has stopped |
-| After a store clock was ahead, later appends "expire that much late" | Leak: one wrong `Date` header delays all later expiry by its error |
 
 ## Accepted
 
