@@ -58,7 +58,9 @@ the test itself: it assumed a second pack to swap with, and it forbade replacing
 ## Review of the changes since eb8712b
 
 The review covered duplicate offsets, sliced publications, the commit clock, the stored retention pause, send budgets, the HTTP
-transport, the controller, handoffs and name versions. It found no loss, wrong answer, leak or hang that they introduce.
+transport, the controller, handoffs and name versions. It found no loss, wrong answer, leak or hang that they introduce, but it missed
+one that the [independent check](independent-check.md) then found. Commit 6b294a6 left the optional `expected_version` out of a create's
+first attempt, so that attempt was unchecked. The review followed the node's rule, and assumed that an unset version arrives as 0.
 
 ### A stalled simulation
 
