@@ -62,6 +62,18 @@ transport, the controller, handoffs and name versions. It found no loss, wrong a
 one that the [independent check](independent-check.md) then found. Commit 6b294a6 left the optional `expected_version` out of a create's
 first attempt, so that attempt was unchecked. The review followed the node's rule, and assumed that an unset version arrives as 0.
 
+### Seeds that CI does not run
+
+| Commit | First seed | Seeds | Takeovers | Failures |
+|---|---:|---:|---:|---:|
+| f3bcb2c | 100,001 | 5,500 | 236,150 | 2 |
+| 20ef888 | 110,001 | 9,750 | 423,845 | 0 |
+| 36b0886 | 130,001 | 7,750 | 337,798 | 0 |
+| 75f6da7 | 150,001 | 12,500 | 550,464 | 0 |
+| 3c22bb5 | 200,001 | 15,500 | 671,379 | 0 |
+
+The next two sections explain both failures. On 3c22bb5, a pause at each of the 2,967 store calls of seed 100,001 also passed.
+
 ### A stalled simulation
 
 Seed 1218 of b027f78 and seed 104,896 of f3bcb2c never finished answering requests. The first guess, a read that keeps its budget,
