@@ -46,10 +46,10 @@ final class StoreProxy implements AutoCloseable {
     private final URI store;
     private final ServerSocket listener = new ServerSocket(0, 4096, InetAddress.getLoopbackAddress());
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final Map<String, String> nodeIdByStalledKind = new ConcurrentHashMap<>();
+    private final Map<String, String> nodeIdByStalledPath = new ConcurrentHashMap<>();
     private final List<Upload> uploads = new CopyOnWriteArrayList<>();
     private final CountDownLatch release = new CountDownLatch(1);
-    private final Map<String, String> nodeIdByBlockedKind = new ConcurrentHashMap<>();
+    private final Map<String, String> nodeIdByBlockedPath = new ConcurrentHashMap<>();
     private volatile Duration clockError = Duration.ZERO;
     private volatile Duration responseDelay = Duration.ZERO;
 
@@ -65,18 +65,18 @@ final class StoreProxy implements AutoCloseable {
         return "http://" + HostAndPort.fromParts(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
     }
 
-    /** Stalls the later PUTs of {@code nodeId} whose key has the path component {@code kind}. */
-    void stallUploads(String nodeId, String kind) {
-        nodeIdByStalledKind.put(kind, nodeId);
+    /** Stalls the later PUTs of {@code nodeId} whose key has the components {@code path}. */
+    void stallUploads(String nodeId, String path) {
+        nodeIdByStalledPath.put(path, nodeId);
     }
 
-    /** Closes the connection of each request of {@code nodeId} whose key has the path component {@code kind}. */
-    void blockRequests(String nodeId, String kind) {
-        nodeIdByBlockedKind.put(kind, nodeId);
+    /** Closes the connection of each request of {@code nodeId} whose key has the components {@code path}. */
+    void blockRequests(String nodeId, String path) {
+        nodeIdByBlockedPath.put(path, nodeId);
     }
 
     void unblockRequests() {
-        nodeIdByBlockedKind.clear();
+        nodeIdByBlockedPath.clear();
     }
 
     /** Adds {@code error} to the Date header of later responses. */
@@ -93,7 +93,7 @@ final class StoreProxy implements AutoCloseable {
     }
 
     void releaseUploads() {
-        nodeIdByStalledKind.clear();
+        nodeIdByStalledPath.clear();
         release.countDown();
     }
 
@@ -120,8 +120,7 @@ final class StoreProxy implements AutoCloseable {
             String head = readHead(input)
                     .replaceAll("(?im)^connection:.*\r\n", "")
                     .replace("\r\n\r\n", "\r\nConnection: close\r\n\r\n");
-            if (nodeIdByBlockedKind.entrySet().stream()
-                    .anyMatch(rule -> head.contains("/" + rule.getKey() + "/") && isSentBy(head, rule.getValue()))) {
+            if (matchesRule(nodeIdByBlockedPath, head)) {
                 return;
             }
             Matcher length = CONTENT_LENGTH.matcher(head);
@@ -129,8 +128,7 @@ final class StoreProxy implements AutoCloseable {
             ByteStreams.readFully(input, body);
             byte[] request = Bytes.concat(head.getBytes(ISO_8859_1), body);
             Matcher put = PUT_KEY.matcher(head);
-            String stalledNodeId = put.find() ? nodeIdByStalledKind.get(put.group(2)) : null;
-            byte[] response = stalledNodeId != null && isSentBy(head, stalledNodeId)
+            byte[] response = put.find() && matchesRule(nodeIdByStalledPath, head)
                     ? sendStalled(
                             request, body.length / 2, new Upload(put.group(2), put.group(1), new CompletableFuture<>()))
                     : sendRequest(request);
@@ -184,8 +182,8 @@ final class StoreProxy implements AutoCloseable {
                 .getBytes(ISO_8859_1);
     }
 
-    private static boolean isSentBy(String head, String nodeId) {
-        return head.contains("app/" + nodeId);
+    private static boolean matchesRule(Map<String, String> nodeIdByPath, String head) {
+        return nodeIdByPath.entrySet().stream().anyMatch(rule -> head.contains("/" + rule.getKey() + "/") && head.contains("app/" + rule.getValue()));
     }
 
     /** Returns 0 if {@code response} has no status. */

@@ -3,6 +3,7 @@ package io.epochstore.verifier.scenario;
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstore.verifier.scenario.ScenarioCluster.awaitStep;
 
+import io.epochstore.verifier.history.Payload;
 import com.google.common.base.Stopwatch;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentInfo;
@@ -32,8 +33,8 @@ public final class ZombieScenario {
     private static final int SEGMENT_COUNT = 6;
     private static final Duration MIN_PAUSE = Duration.ofSeconds(30);
     private static final Duration ISOLATION_AFTER_PAUSE = Duration.ofSeconds(10);
-    /** A checkpoint writes no segment chunk for a shorter segment, so such a chunk comes from compaction. */
-    private static final long CHECKPOINT_SEGMENT_CHUNK_BYTES = 8_000_000;
+    /** A checkpoint puts so few bytes into a pack, so only compaction can write a segment chunk of them. */
+    private static final Payload SMALL_PAYLOAD = new Payload(1, 1000 * Payload.WORD_BYTES);
 
     private final ScenarioCluster cluster;
     private final StoreProxy proxy;
@@ -102,15 +103,13 @@ public final class ZombieScenario {
 
     /** The order matters: a compaction needs a checkpoint, and a checkpoint needs the log. */
     @SuppressWarnings("FutureReturnValueIgnored") // These calls only trigger the uploads.
-    private void stallUploads(LocalNode owner) throws InterruptedException {
-        proxy.stallUploads(owner.getId(), "segment");
+    private void stallUploads(LocalNode owner) throws InterruptedException, ExecutionException {
+        long segmentId = client.createSegment("small").get().segmentId();
+        proxy.stallUploads(owner.getId(), "segment/" + segmentId);
+        client.openWriter(segmentId).get().append(SMALL_PAYLOAD.encodeBytes()).get();
         client.getAdmin().compactContainer(CONTAINER_ID);
         awaitStalledUploads("segment", 1);
         long length = getMaxSegmentLength();
-        checkState(
-                length < CHECKPOINT_SEGMENT_CHUNK_BYTES,
-                "segment length %s permits a segment chunk from a checkpoint",
-                length);
         proxy.stallUploads(owner.getId(), "pack");
         awaitStep("an append for the checkpoint", () -> getMaxSegmentLength() > length);
         client.getAdmin().collectContainer(CONTAINER_ID);
