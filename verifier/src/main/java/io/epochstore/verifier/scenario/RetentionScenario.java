@@ -72,9 +72,8 @@ public final class RetentionScenario {
         suspendMachine(Duration.ZERO);
         suspendMachine(SUSPENSION.negated());
         loseZooKeeperDataWhilePaused();
-        awaitExpiry();
-        // This step is last, because it delays the expiry of all later appends by its size.
         stepClock(FaultKind.STORE_CLOCK_STEP, proxy::setClockError, CLOCK_ERROR);
+        awaitExpiry();
     }
 
     /** One epoch observes the step, and the next one starts with the wrong clock and observes its correction. */
