@@ -233,6 +233,7 @@ read every retained byte. The limit of a call was 30 s, less the scheduled downt
 | 1, 21100 | 2c290de | 3,900,417 | 45.7 | 226 | 31.5 s | **1** of latency |
 | 2, 21200 | 9c3c771 | 3,881,844 | 45.7 | 214 | 130.8 s | **2,028** of latency |
 | 3, 21300 | 7ae47f9 | 4,189,315 | 51.7 | 223 | 34.9 s | **1** wrong answer, **1** of latency |
+| 4, 21400 | 3c22bb5 | 4,400,238 | 51.7 | 250 | 34.1 s | 0 |
 
 The recorders used the next two seeds. In no run did the generators' checks or `fsck` find a wrong, lost, leaked or missing byte or object.
 The generators were late in runs 1 and 2, which invalidates only their performance figures.
@@ -252,10 +253,10 @@ their 70-byte preface and received nothing for 67 s. eb8712b hangs in the same w
 entries", because ZooKeeper does not sync its first snapshot. Nothing failed over for 46 s, until the data was erased. One server had
 failed likewise in run 1, unnoticed, since the other restored the quorum.
 
-**Run 1: failover overloaded a cold node (changed in 26d64f2).** A node that had been live for 3 to 10 s got five of the eleven containers
+**Run 1: failover overloaded a cold node (changed in 26d64f2).** A node that had been live for 3 to 10 s got five containers
 of two failed nodes. Its takeovers took 2.3 to 5.7 s, against 0.3 to 0.5 s elsewhere, and appends stalled for 16.7 s.
 
-**Run 3: a create that reported "no effect" had applied.** Since 6b294a6 the client omitted the optional `expected_version` from its first
+**Run 3: a create that reported "no effect" had applied (fixed by 3c22bb5).** Since 6b294a6 the client omitted the optional `expected_version` from its first
 attempt, which the node therefore did not check, while the client assumed that it could not apply. Our reading of that commit had missed
 this. `drainNode` had the same omission, already in eb8712b.
 
@@ -269,3 +270,23 @@ call took 16.3 s. The only violations were four more of the create.
 
 **The earlier append of 51 s did not recur.** With its seed and budgets, eb8712b had a slowest append of 7.4 s on 3 shared cores, and 6.3 s on 24, at load
 averages of 35 to 58. Fewer cores alone therefore do not explain it, and its cause remains unknown.
+
+### The final code
+
+Run 4 used the schedule of run 3, with new seeds. Its slowest append took 16.9 s. The generators verified 47.6 GB, and 29 KB expired before they
+could read it. Its longest call was a subscription that caught up over 630 MB, which the check of run 1 would have reported.
+
+The power loss of all nodes was repeated with seeds 21403 to 21406. Three recorders had no violation in 712,234 entries, and a longest call of 19.2 s.
+The raw clients of one hung in their handshakes; unlike the Java client, they have no timeout for that. The fourth recorder started during the outage,
+timed out while connecting, and left an empty history, which fails the check. It was not repeated.
+
+| Local run on 3c22bb5 | History entries | Faults | Longest call | Violations |
+|---|---|---|---|---|
+| `faults`, seed 21411, 120 s, 14 segments | 671,230 | 68 | 11.3 s | 0 |
+| Seed 21412 | 658,671 | 71 | 12.3 s | 0 |
+| Seed 21413 | 741,654 | 67 | 6.4 s | 0 |
+| `zombie`, seed 21414 | 135,065 | 1 | 3.4 s | 0; 8 fenced chunks deleted |
+| `retention`, seed 21410 | 809,704 | 7 | 43.2 s; a suspension lasts 30 s | 0 |
+
+Two scenarios were then made stricter. `zombie` assumed that checkpoints write no segment chunk below 8 MB, although they do from 2 MB; it now stalls the chunk of a
+7 KB segment. `retention` now requires expiry after the store's clock was ahead. Both passed on the same product code, with seeds 21415 and 21416.

@@ -183,7 +183,8 @@ final class StoreProxy implements AutoCloseable {
     }
 
     private static boolean matchesRule(Map<String, String> nodeIdByPath, String head) {
-        return nodeIdByPath.entrySet().stream().anyMatch(rule -> head.contains("/" + rule.getKey() + "/") && head.contains("app/" + rule.getValue()));
+        return nodeIdByPath.entrySet().stream()
+                .anyMatch(rule -> head.contains("/" + rule.getKey() + "/") && head.contains("app/" + rule.getValue()));
     }
 
     /** Returns 0 if {@code response} has no status. */

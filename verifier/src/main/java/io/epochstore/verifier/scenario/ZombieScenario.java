@@ -3,7 +3,6 @@ package io.epochstore.verifier.scenario;
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstore.verifier.scenario.ScenarioCluster.awaitStep;
 
-import io.epochstore.verifier.history.Payload;
 import com.google.common.base.Stopwatch;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentInfo;
@@ -11,6 +10,7 @@ import io.epochstore.harness.cluster.LocalNode;
 import io.epochstore.harness.cluster.StoreSpec;
 import io.epochstore.verifier.history.FaultKind;
 import io.epochstore.verifier.history.HistoryFile;
+import io.epochstore.verifier.history.Payload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
