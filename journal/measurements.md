@@ -1,0 +1,49 @@
+# Superseded and comparative measurements
+
+[performance.md](../docs/performance.md) has the current figures. These runs explain how far they can be trusted. Times are in ms.
+
+## Before the [validity fixes](benchmark-validity.md)
+
+| Run | Result |
+|---|---|
+| `fleet-slice` on e81ac7b, alternating with the baseline | 189 (invalid), 174 and 217 MB per CPU-second against 42, 46 and 44; p99 342, 242 and 241. Without AOT caches, 181 |
+| With TLS | 127 twice. A third run exceeded its 165 s timeout |
+| `small-appends` | 110,313 appends per CPU-second, p99 324 |
+| `saturation` at 1,000 MB/s | p99 332, 343, 312 and 304 at 282, 259, 269 and 298 MB per CPU-second. A fifth run and one at 1,100 MB/s fell behind and were stopped |
+| `hot-container` | The move stalled for 933, and for 3,484 in an invalid run |
+| Planned stall p99 | `zombie` 483 and 411 (both invalid), `history` 546, `purge` 422, `rolling-restart` 611 and 540 (invalid), and 720 without AOT caches |
+| `history-takeover` with 58 million chunks | One run lost a port before its read-back; its repetition had a takeover p99 of 523 |
+| `fleet-one-machine` (invalid) | p99 304; stalls of 501, 784 and 2,353 |
+| 60 simulated nodes, before handoffs waited for a new node | A rolling restart took 440 handoffs for 256 containers |
+
+## The congested network without damping
+
+Each run with damping (as of 0c4391f) was concurrent with one of 9e07973, on 12 overloaded cores. That commit also writes more bytes to the store.
+
+| Scenario, from second 15 | Build | Failovers of live nodes | Handoffs | MB sent by clients | Highest p99 in the last 30 s |
+|---|---|---|---|---|---|
+| `burst`: 63 MB/s for 20 s; 3,600 MB in total | Damped | 1, 0, 2 | 12, 4, 7 | 3,782, 3,684, 3,774 | 1.9, 2.9, 3.1 s |
+| | 9e07973 | 10, 8, 3 | 41, 40, 16 | 4,186, 4,444, 3,842 | 101, 75, 31 s |
+| `slow-node`: one node can send 3 MB/s; 2,700 MB | Damped | 2 | 3 | 2,782 | 4.2 s |
+| | 9e07973 | 5 | 6 | 2,836 | 18.9 s |
+| `slow-bucket`: 0.25 to 1.5 MB/s a node for 40 s; 2,700 MB | Damped | 3 | 7 | 2,801 | 6.6 s |
+| | 9e07973 | 8 | 19 | 3,029 | 5.0 s |
+
+## A slower machine looked like a regression
+
+On 0cb26fc, `saturation` at 1,000 MB/s had a p99 of 1,024 and 3,690, at 215 and 202 MB per CPU-second. The first guess was the smaller
+memory pool, but a run with the former sizes between those two had 1,667 and 214. `hot-container` stalled for 2,623 and 2,009 on that machine.
+On another machine, alternating at 900 MB/s, eb8712b had 279, 245 and 203 (invalid: generator and emulator late), and 67b4400 had 258, 268 and 265.
+
+## Other runs after the fixes
+
+All were valid and had no violation.
+
+| Commit | Planned stall p99 | Other figures |
+|---|---|---|
+| 0cb26fc | `zombie` 548 | Takeover p99 613, crash stall 621, silent stall 2,892 |
+| 67b4400 | `history` 676, `purge` 518, `rolling-restart` 483 and 624 | `replay` 729 MB/s; `purge` 31,172 chunks a second, takeover p99 753, slowest removal 656 |
+| a97bf6b | `takeover-storm` 402 | Takeover p99 526 |
+
+On 3c22bb5, `zombie` reported a planned stall equal to its silent stall, 2,791. Handoffs to the restarted node used to come at second 22.
+They now wait 5 s, which probably puts them within 5 s of the pause at second 30. The run's logs were not kept, and the statistic was not changed.
