@@ -47,3 +47,6 @@ All were valid and had no violation.
 
 On 3c22bb5, `zombie` reported a planned stall equal to its silent stall, 2,791. Handoffs to the restarted node used to come at second 22.
 They now wait 5 s, which probably puts them within 5 s of the pause at second 30. The run's logs were not kept, and the statistic was not changed.
+
+A second run, with logs, reported 2,947 and showed an overlap with another fault than the guessed one. Three handoffs to a readmitted node took 445 to 493 ms
+in second 100, and the workload cut that node off from the store in second 102. The longest of the other planned stalls was 503.
