@@ -54,6 +54,19 @@ class RetrySafetyTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void firstAttemptOfDrainStatesVersionZero() throws Exception {
+        // A drain goes to any node that sends routes, so only node A may remain.
+        nodeB.close();
+        nodeC.close();
+        assertThat(client.getAdmin().drainNode("node")).isNotDone();
+
+        var request = nodeA.drains.take().request();
+
+        assertThat(request.hasExpectedVersion()).isTrue();
+        assertThat(request.getExpectedVersion()).isZero();
+    }
+
+    @Test
     void createIsNotRepeatedAfterItsNameWasDeleted() throws Exception {
         var result = client.createSegment(findNameInFirstContainer());
         nodeA.creates.take().complete(createMismatch(4));

@@ -6,11 +6,14 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.ClusterIdInterceptor;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.AdminResponse;
+import io.epochstore.protocol.v1.AdminServiceGrpc.AdminServiceImplBase;
 import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendReply;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.CreateSegmentRequest;
+import io.epochstore.protocol.v1.DrainNodeRequest;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ListSegmentsRequest;
@@ -51,6 +54,7 @@ final class ScriptedNode implements AutoCloseable {
     final BlockingQueue<Exchange<AppendRequest, AppendResponse>> appends = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<OpenWriterRequest, OpenWriterResponse>> opens = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<CreateSegmentRequest, SegmentResponse>> creates = new LinkedBlockingQueue<>();
+    final BlockingQueue<Exchange<DrainNodeRequest, AdminResponse>> drains = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<SetRetentionRequest, SegmentResponse>> retentionChanges = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<TruncateSegmentRequest, SegmentResponse>> truncations = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<ListSegmentsRequest, ListSegmentsResponse>> lists = new LinkedBlockingQueue<>();
@@ -66,6 +70,7 @@ final class ScriptedNode implements AutoCloseable {
         routes.setClusterId(clusterId);
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .addService(new RoutingService())
+                .addService(new AdminService())
                 .addService(new SegmentService())
                 .intercept(new ClusterIdInterceptor(clusterId))
                 .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
@@ -210,6 +215,13 @@ final class ScriptedNode implements AutoCloseable {
                 watches.add(new Exchange<>(request, ignoreCancellation(responses)));
                 responses.onNext(routes.build());
             }
+        }
+    }
+
+    private final class AdminService extends AdminServiceImplBase {
+        @Override
+        public void drainNode(DrainNodeRequest request, StreamObserver<AdminResponse> responses) {
+            queueRequests(drains, responses).onNext(request);
         }
     }
 
