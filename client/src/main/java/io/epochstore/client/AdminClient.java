@@ -42,14 +42,14 @@ public final class AdminClient {
     private static final UnaryMethod<RunMaintenanceRequest, AdminResponse> RUN_MAINTENANCE =
             UnaryMethod.ofMutation(AdminServiceGrpc.getRunMaintenanceMethod(), AdminResponse::getError);
 
-    private final Transport transport;
+    private final CallDispatcher dispatcher;
     private final RoutingTable routes;
     private final Destination anyNode;
     private final Duration requestTimeout;
     private final Duration maintenanceTimeout;
 
-    AdminClient(Transport transport, RoutingTable routes, Destination anyNode, ClientConfig config) {
-        this.transport = transport;
+    AdminClient(CallDispatcher dispatcher, RoutingTable routes, Destination anyNode, ClientConfig config) {
+        this.dispatcher = dispatcher;
         this.routes = routes;
         this.anyNode = anyNode;
         this.requestTimeout = config.requestTimeout;
@@ -137,8 +137,8 @@ public final class AdminClient {
 
     private <Q, R> CompletableFuture<R> sendRequest(
             Supplier<Destination> destination, UnaryMethod<Q, R> method, Q request, Duration timeout) {
-        return transport
+        return dispatcher
                 .getLoop()
-                .toCallbackFuture(UnaryOperation.send(transport, destination, method, request, timeout));
+                .toCallbackFuture(UnaryOperation.send(dispatcher, destination, method, request, timeout));
     }
 }

@@ -19,7 +19,7 @@ final class AppendPipeline {
     /** Bounds one loop task while application threads submit faster than the loop accepts. */
     private static final int MAX_APPENDS_PER_DRAIN = 16_384;
 
-    private final Transport transport;
+    private final CallDispatcher dispatcher;
     private final RoutingTable routes;
     private final AppendBuffer buffer;
     private final SendPacer pacer;
@@ -29,20 +29,20 @@ final class AppendPipeline {
     private final Map<Integer, ContainerAppendQueue> queues = new HashMap<>();
     private final int[] lastBulkIndexByContainer;
     private final Map<Connection, AppendStream> streams = new HashMap<>();
-    private EventLoop.@Nullable Timer timeoutTimer;
+    private NodeTransport.@Nullable Timer timeoutTimer;
 
-    AppendPipeline(Transport transport, RoutingTable routes, ClientConfig config) {
-        this.transport = transport;
+    AppendPipeline(CallDispatcher dispatcher, RoutingTable routes, ClientConfig config) {
+        this.dispatcher = dispatcher;
         this.routes = routes;
         this.buffer = new AppendBuffer(config.appendBufferBytes, routes.getContainerCount());
-        this.pacer = new SendPacer(config.linger, System.nanoTime());
+        this.pacer = new SendPacer(config.linger, dispatcher.getLoop().nanoTime());
         this.lastBulkIndexByContainer = new int[routes.getContainerCount()];
         this.timeout = config.requestTimeout;
-        transport.getLoop().execute(() -> transport.addCloseListener(this::failAllWriters));
+        dispatcher.getLoop().execute(() -> dispatcher.addCloseListener(this::failAllWriters));
     }
 
     EventLoop getLoop() {
-        return transport.getLoop();
+        return dispatcher.getLoop();
     }
 
     SendPacer getPacer() {
@@ -57,7 +57,7 @@ final class AppendPipeline {
     void submitAppend(PendingAppend append) {
         submitted.add(append);
         if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
-            getLoop().schedule(pacer.getDelay(System.nanoTime()), this::drainSubmitted);
+            getLoop().schedule(pacer.getDelay(getLoop().nanoTime()), this::drainSubmitted);
         }
     }
 
@@ -82,7 +82,7 @@ final class AppendPipeline {
     }
 
     AppendStream getStream(Connection connection) {
-        return streams.computeIfAbsent(connection, key -> new AppendStream(this, transport, routes, key));
+        return streams.computeIfAbsent(connection, key -> new AppendStream(this, dispatcher, routes, key));
     }
 
     void removeStream(Connection connection, AppendStream stream) {
@@ -90,10 +90,10 @@ final class AppendPipeline {
     }
 
     private void drainSubmitted() {
-        pacer.recordSend(System.nanoTime());
+        pacer.recordSend(getLoop().nanoTime());
         for (int count = 0; count < MAX_APPENDS_PER_DRAIN && !submitted.isEmpty(); count++) {
             PendingAppend append = submitted.remove();
-            if (transport.isClosed()) {
+            if (dispatcher.isClosed()) {
                 append.writer.fail(UnavailableException.forClosedClient());
             }
             append.writer.addAppend(append);
@@ -101,7 +101,12 @@ final class AppendPipeline {
         boolean backlogged = !submitted.isEmpty();
         drainScheduled.set(false);
         if (!submitted.isEmpty() && drainScheduled.compareAndSet(false, true)) {
-            getLoop().schedule(backlogged ? Duration.ZERO : pacer.getDelay(System.nanoTime()), this::drainSubmitted);
+            getLoop()
+                    .schedule(
+                            backlogged
+                                    ? Duration.ZERO
+                                    : pacer.getDelay(getLoop().nanoTime()),
+                            this::drainSubmitted);
         }
         scheduleTimeoutCheck();
     }
@@ -110,7 +115,8 @@ final class AppendPipeline {
         if (timeoutTimer == null && !buffer.isEmpty()) {
             timeoutTimer = getLoop().schedule(timeout.dividedBy(TIMEOUT_CHECKS_PER_TIMEOUT), () -> {
                 timeoutTimer = null;
-                queues.values().forEach(queue -> queue.expireAppends(timeout, System.nanoTime()));
+                queues.values()
+                        .forEach(queue -> queue.expireAppends(timeout, getLoop().nanoTime()));
                 scheduleTimeoutCheck();
             });
         }

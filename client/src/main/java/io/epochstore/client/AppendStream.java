@@ -6,7 +6,6 @@ import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,16 +20,16 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
     private final RoutingTable routes;
     private final Connection connection;
     private final NodeCall<AppendRequest, AppendResponse> call;
-    private final Set<ContainerAppendQueue> attachedQueues = new HashSet<>();
+    private final Set<ContainerAppendQueue> attachedQueues = new LinkedHashSet<>();
     private final Set<ContainerAppendQueue> scheduledQueues = new LinkedHashSet<>();
     private boolean sendScheduled;
     private boolean blocked;
 
-    AppendStream(AppendPipeline pipeline, Transport transport, RoutingTable routes, Connection connection) {
+    AppendStream(AppendPipeline pipeline, CallDispatcher dispatcher, RoutingTable routes, Connection connection) {
         this.pipeline = pipeline;
         this.routes = routes;
         this.connection = connection;
-        call = transport.startCall(connection, SegmentServiceGrpc.getAppendMethod(), this);
+        call = dispatcher.startCall(connection, SegmentServiceGrpc.getAppendMethod(), this);
         call.requestAllResponses();
     }
 

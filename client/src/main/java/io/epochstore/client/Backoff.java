@@ -2,7 +2,6 @@ package io.epochstore.client;
 
 import com.google.common.primitives.Longs;
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,8 +21,8 @@ final class Backoff {
     private long lastFailureNanos;
 
     /** Records a failure and returns the delay before the next attempt. */
-    Duration recordFailure() {
-        long nowNanos = System.nanoTime();
+    Duration recordFailure(EventLoop loop) {
+        long nowNanos = loop.nanoTime();
         if (!failing || nowNanos - lastFailureNanos > OUTAGE_GAP_NANOS) {
             failing = true;
             firstFailureNanos = nowNanos;
@@ -31,7 +30,7 @@ final class Backoff {
         lastFailureNanos = nowNanos;
         long delayNanos = Longs.constrainToRange(
                 (nowNanos - firstFailureNanos) / OUTAGE_DIVISOR, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
-        return Duration.ofNanos(delayNanos - ThreadLocalRandom.current().nextLong(delayNanos / 4));
+        return Duration.ofNanos(delayNanos - loop.getRandom().nextLong(delayNanos / 4));
     }
 
     void recordSuccess() {

@@ -50,7 +50,7 @@ final class ContainerAppendQueue {
 
     private long firstInFlightSerial;
     private @Nullable AppendStream stream;
-    private EventLoop.@Nullable Timer backoffTimer;
+    private NodeTransport.@Nullable Timer backoffTimer;
     private @Nullable ErrorDetail lastError;
 
     ContainerAppendQueue(AppendPipeline pipeline, int containerId, int connectionIndex, ContainerRoute route) {
@@ -71,7 +71,7 @@ final class ContainerAppendQueue {
     }
 
     void addAppend(PendingAppend append) {
-        append.enqueueNanos = System.nanoTime();
+        append.enqueueNanos = pipeline.getLoop().nanoTime();
         unsent.add(append);
         if (unsent.size() == 1) {
             requestSend();
@@ -102,7 +102,7 @@ final class ContainerAppendQueue {
     /** Reports the age of the oldest append in flight to the pacer. Call it when a reply arrives. */
     void sampleLatency() {
         if (!inFlight.isEmpty()) {
-            pipeline.getPacer().recordLatency(System.nanoTime() - inFlight.element().enqueueNanos);
+            pipeline.getPacer().recordLatency(pipeline.getLoop().nanoTime() - inFlight.element().enqueueNanos);
         }
     }
 
@@ -235,8 +235,8 @@ final class ContainerAppendQueue {
     }
 
     private void retryAfterBackoff() {
-        Duration delay =
-                backoff.recordFailure().plus(refusal == ErrorReason.OVERLOADED ? OVERLOAD_DELAY : Duration.ZERO);
+        Duration delay = backoff.recordFailure(pipeline.getLoop())
+                .plus(refusal == ErrorReason.OVERLOADED ? OVERLOAD_DELAY : Duration.ZERO);
         rewind();
         backoffTimer = pipeline.getLoop().schedule(delay, () -> {
             backoffTimer = null;

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
@@ -63,7 +64,7 @@ public final class EpochstoreClient implements AutoCloseable {
             .withVersionCheck(VersionCheck.ofOverwrite((request, version) ->
                     request.toBuilder().setExpectedVersion(version).build()));
 
-    private final Transport transport;
+    private final CallDispatcher dispatcher;
     private final EventLoop loop;
     private final RoutingTable routes;
     private final Duration requestTimeout;
@@ -72,15 +73,15 @@ public final class EpochstoreClient implements AutoCloseable {
     private final SubscriptionStreams subscriptionStreams;
     private final AdminClient admin;
 
-    private EpochstoreClient(Transport transport, RoutingTable routes, Destination anyNode, ClientConfig config) {
-        this.transport = transport;
-        this.loop = transport.getLoop();
+    private EpochstoreClient(CallDispatcher dispatcher, RoutingTable routes, Destination anyNode, ClientConfig config) {
+        this.dispatcher = dispatcher;
+        this.loop = dispatcher.getLoop();
         this.routes = routes;
         this.requestTimeout = config.requestTimeout;
-        this.writerOpener = new WriterOpener(transport, routes, config);
-        this.appendPipeline = new AppendPipeline(transport, routes, config);
-        this.subscriptionStreams = new SubscriptionStreams(transport, config.subscriptionWindowBytes);
-        this.admin = new AdminClient(transport, routes, anyNode, config);
+        this.writerOpener = new WriterOpener(dispatcher, routes, config);
+        this.appendPipeline = new AppendPipeline(dispatcher, routes, config);
+        this.subscriptionStreams = new SubscriptionStreams(dispatcher, config.subscriptionWindowBytes);
+        this.admin = new AdminClient(dispatcher, routes, anyNode, config);
     }
 
     /** Connects with the default settings through any one of the {@code host:port} addresses. */
@@ -95,15 +96,30 @@ public final class EpochstoreClient implements AutoCloseable {
      * @throws RequestRefusedException if a node refuses the credentials
      */
     public static EpochstoreClient connect(ClientConfig config) {
-        var transport = new Transport(new EventLoop(), new ChannelPool(config.credentials, config.proxy));
-        var watcher = new RouteWatcher(transport, config.bootstrapAddresses);
+        var dispatcher = new CallDispatcher(new SystemTransport(config));
         try {
-            RoutingTable routes = Errors.awaitResult(watcher.start(config.connectTimeout));
-            return new EpochstoreClient(transport, routes, watcher.getResponsiveNode(), config);
+            return Errors.awaitResult(startClient(config, dispatcher));
         } catch (EpochstoreException failure) {
-            transport.getLoop().execute(transport::close);
+            dispatcher.getLoop().execute(dispatcher::close);
             throw failure;
         }
+    }
+
+    /** Connects as {@link #connect(ClientConfig)} does, but without blocking, and through a simulator's transport. */
+    public static CompletableFuture<EpochstoreClient> connectAsync(ClientConfig config, NodeTransport transport) {
+        var dispatcher = new CallDispatcher(transport);
+        return dispatcher.getLoop().toCallbackFuture(startClient(config, dispatcher));
+    }
+
+    private static CompletableFuture<EpochstoreClient> startClient(ClientConfig config, CallDispatcher dispatcher) {
+        var watcher = new RouteWatcher(dispatcher, config.bootstrapAddresses);
+        return watcher.start(config.connectTimeout)
+                .thenApply(routes -> new EpochstoreClient(dispatcher, routes, watcher.getResponsiveNode(), config))
+                .whenComplete((client, failure) -> {
+                    if (failure != null) {
+                        dispatcher.getLoop().execute(dispatcher::close);
+                    }
+                });
     }
 
     /** Returns the number of containers, which is fixed for a cluster. */
@@ -128,12 +144,10 @@ public final class EpochstoreClient implements AutoCloseable {
      * @param name 1 to 255 bytes of UTF-8 without control characters
      */
     public CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention) {
-        // The variant bits make this half of a random UUID non-zero, as the protocol requires.
-        long creationToken = UUID.randomUUID().getLeastSignificantBits();
         CreateSegmentRequest request = CreateSegmentRequest.newBuilder()
                 .setName(name)
                 .setRetention(retention.toMessage())
-                .setCreationToken(creationToken)
+                .setCreationToken(loop.createToken())
                 .build();
         return requestSegment(() -> routes.getRouteOfName(name), CREATE, request);
     }
@@ -160,7 +174,7 @@ public final class EpochstoreClient implements AutoCloseable {
      * every segment that exists throughout it.
      */
     public Stream<SegmentInfo> listSegments(String namePrefix) {
-        return new SegmentListing(transport, routes, namePrefix, requestTimeout).streamSegments();
+        return new SegmentListing(dispatcher, routes, namePrefix, requestTimeout).streamSegments();
     }
 
     /** Makes a segment refuse all later appends, and returns its final length. Idempotent. */
@@ -228,7 +242,8 @@ public final class EpochstoreClient implements AutoCloseable {
 
     /** Opens a writer with a new random id. */
     public CompletableFuture<SegmentWriter> openWriter(long segmentId) {
-        return openWriter(segmentId, UUID.randomUUID());
+        RandomGenerator random = loop.getRandom();
+        return openWriter(segmentId, new UUID(random.nextLong(), random.nextLong()));
     }
 
     /**
@@ -267,7 +282,7 @@ public final class EpochstoreClient implements AutoCloseable {
     /** Reads {@code maxLength} bytes from {@code offset} into memory, or fewer if the segment's length is reached. */
     public CompletableFuture<ByteString> read(long segmentId, long offset, int maxLength) {
         try {
-            RangeRead read = RangeRead.open(transport, routes, segmentId, offset, maxLength, requestTimeout);
+            RangeRead read = RangeRead.open(dispatcher, routes, segmentId, offset, maxLength, requestTimeout);
             return loop.toCallbackFuture(read.readRemaining(ByteString.EMPTY));
         } catch (RequestRefusedException refusal) {
             return CompletableFuture.failedFuture(refusal);
@@ -282,7 +297,7 @@ public final class EpochstoreClient implements AutoCloseable {
      */
     public SegmentInputStream openInputStream(long segmentId, long offset, long maxLength) {
         return new SegmentInputStream(
-                RangeRead.open(transport, routes, segmentId, offset, maxLength, requestTimeout), offset);
+                RangeRead.open(dispatcher, routes, segmentId, offset, maxLength, requestTimeout), offset);
     }
 
     /**
@@ -316,7 +331,7 @@ public final class EpochstoreClient implements AutoCloseable {
 
     /** Fails all pending and later requests and closes the connections, without waiting. Idempotent. */
     public void abort() {
-        loop.execute(transport::close);
+        loop.execute(dispatcher::close);
     }
 
     private Subscription startSubscription(
@@ -349,6 +364,6 @@ public final class EpochstoreClient implements AutoCloseable {
 
     private <Q, R> CompletableFuture<R> sendRequest(
             Supplier<Destination> destination, UnaryMethod<Q, R> method, Q request) {
-        return loop.toCallbackFuture(UnaryOperation.send(transport, destination, method, request, requestTimeout));
+        return loop.toCallbackFuture(UnaryOperation.send(dispatcher, destination, method, request, requestTimeout));
     }
 }

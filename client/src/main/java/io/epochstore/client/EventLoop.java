@@ -6,11 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,48 +14,43 @@ import org.slf4j.LoggerFactory;
 /**
  * The two threads of a client: the event loop, which owns all routing and retry state and never blocks, and the
  * callback thread, which runs application code.
- *
- * <p>The threads exit when idle and are never shut down. A request that races with the closing of the client therefore
- * still reaches the loop and fails there, instead of being dropped.
  */
 final class EventLoop implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
-    private static final long IDLE_THREAD_TIMEOUT_SECONDS = 2;
 
-    private final ScheduledThreadPoolExecutor loop;
-    private final ThreadPoolExecutor callbackExecutor;
+    private final NodeTransport transport;
     private List<Runnable> queuedCallbacks = new ArrayList<>();
     private volatile @Nullable Thread callbackThread;
     private final List<Runnable> callbackProgressListeners = new ArrayList<>();
     private volatile boolean callbackThreadBlocked;
 
-    EventLoop() {
-        loop = new ScheduledThreadPoolExecutor(1, task -> createDaemonThread(task, "epochstore-client-loop"));
-        loop.setRemoveOnCancelPolicy(true);
-        loop.setKeepAliveTime(IDLE_THREAD_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        loop.allowCoreThreadTimeOut(true);
-        callbackExecutor = new ThreadPoolExecutor(
-                1,
-                1,
-                IDLE_THREAD_TIMEOUT_SECONDS,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                this::createCallbackThread);
-        callbackExecutor.allowCoreThreadTimeOut(true);
+    EventLoop(NodeTransport transport) {
+        this.transport = transport;
+    }
+
+    long nanoTime() {
+        return transport.nanoTime();
+    }
+
+    RandomGenerator getRandom() {
+        return transport.getRandom();
+    }
+
+    /** Returns a random token that identifies the attempts of one request. The protocol reserves 0. */
+    long createToken() {
+        return getRandom().nextLong() | Long.MIN_VALUE;
     }
 
     /** Runs {@code task} on the loop. Thread-safe. */
     @Override
     public void execute(Runnable task) {
-        loop.execute(() -> runLoopTask(task));
+        transport.execute(() -> runLoopTask(task));
     }
 
     /** Runs {@code task} on the loop after {@code delay}. Thread-safe. */
     @CanIgnoreReturnValue
-    Timer schedule(Duration delay, Runnable task) {
-        Future<?> scheduled =
-                loop.schedule(() -> runLoopTask(task), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
-        return () -> scheduled.cancel(false);
+    NodeTransport.Timer schedule(Duration delay, Runnable task) {
+        return transport.schedule(delay, () -> runLoopTask(task));
     }
 
     /** Runs {@code callback} on the callback thread, in one batch with the others of this loop task. Loop only. */
@@ -69,7 +60,7 @@ final class EventLoop implements Executor {
 
     /** Returns a future that repeats {@code source}, which completes on the loop, on the callback thread. */
     <T> CompletableFuture<T> toCallbackFuture(CompletableFuture<T> source) {
-        return source.whenCompleteAsync((value, failure) -> {}, callbackExecutor);
+        return source.whenCompleteAsync((value, failure) -> {}, callback -> executeCallbacks(List.of(callback)));
     }
 
     boolean isCallbackThread() {
@@ -115,7 +106,7 @@ final class EventLoop implements Executor {
         if (!queuedCallbacks.isEmpty()) {
             List<Runnable> batch = queuedCallbacks;
             queuedCallbacks = new ArrayList<>();
-            callbackExecutor.execute(() -> batch.forEach(EventLoop::runLogged));
+            executeCallbacks(batch);
         }
     }
 
@@ -127,23 +118,12 @@ final class EventLoop implements Executor {
         }
     }
 
-    private Thread createCallbackThread(Runnable task) {
-        Thread thread = createDaemonThread(task, "epochstore-client-callback");
-        callbackThread = thread;
-        return thread;
-    }
-
-    private static Thread createDaemonThread(Runnable task, String name) {
-        Thread thread = new Thread(task, name);
-        thread.setDaemon(true);
-        return thread;
-    }
-
-    /** A scheduled task. One that is cancelled on the loop does not run afterwards. */
-    interface Timer {
-        Timer NONE = () -> {};
-
-        void cancel();
+    private void executeCallbacks(List<Runnable> batch) {
+        transport.executeCallback(() -> {
+            callbackThread = Thread.currentThread();
+            batch.forEach(EventLoop::runLogged);
+            callbackThread = null;
+        });
     }
 
     interface BlockingAction {

@@ -17,7 +17,7 @@ final class PendingAppend {
     /** Empty once the append is resolved, so that a queue that still holds it retains no payload. */
     ByteString payload;
 
-    /** When the append entered its container's queue, on the clock of {@link System#nanoTime}. */
+    /** When the append entered its container's queue, on the clock of {@link NodeTransport#nanoTime}. */
     long enqueueNanos;
 
     /** The number of attempts that were sent and not definitely refused. */

@@ -28,13 +28,13 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
     private @Nullable EpochstoreException failure;
 
     private RangeRead(
-            Transport transport,
+            CallDispatcher dispatcher,
             Destination destination,
             long segmentId,
             long offset,
             long maxLength,
             Duration timeout) {
-        super(transport, destination);
+        super(dispatcher, destination);
         this.segmentId = segmentId;
         this.nextOffset = offset;
         this.endOffset = offset + Math.min(maxLength, Long.MAX_VALUE - offset);
@@ -43,7 +43,12 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
 
     /** Starts a read. Thread-safe. */
     static RangeRead open(
-            Transport transport, RoutingTable routes, long segmentId, long offset, long maxLength, Duration timeout) {
+            CallDispatcher dispatcher,
+            RoutingTable routes,
+            long segmentId,
+            long offset,
+            long maxLength,
+            Duration timeout) {
         if (offset < 0 || maxLength < 0) {
             throw new RequestRefusedException(
                     ErrorReason.INVALID_ARGUMENT,
@@ -51,7 +56,8 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
                             ? "offset %s is negative".formatted(offset)
                             : "maxLength %s is negative".formatted(maxLength));
         }
-        var read = new RangeRead(transport, routes.getRouteOfSegment(segmentId), segmentId, offset, maxLength, timeout);
+        var read =
+                new RangeRead(dispatcher, routes.getRouteOfSegment(segmentId), segmentId, offset, maxLength, timeout);
         read.loop.execute(read::start);
         return read;
     }
@@ -84,7 +90,7 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
 
     @Override
     void startAttempt(String address) {
-        call = transport.startCall(
+        call = dispatcher.startCall(
                 new Connection(address, Connection.RANGE_READ_INDEX), SegmentServiceGrpc.getReadMethod(), this);
         if (buffered.size() < MAX_BUFFERED_RESPONSES) {
             call.requestResponses(MAX_BUFFERED_RESPONSES - buffered.size());

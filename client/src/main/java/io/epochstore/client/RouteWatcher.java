@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class RouteWatcher {
     private static final int WATCH_COUNT = 2;
 
-    private final Transport transport;
+    private final CallDispatcher dispatcher;
     private final EventLoop loop;
     private final List<String> bootstrapAddresses;
     private final List<Watch> watches =
@@ -37,13 +38,13 @@ final class RouteWatcher {
     /** The addresses to watch, least recently tried first. */
     private final Set<String> candidates = new LinkedHashSet<>();
 
-    private EventLoop.Timer connectTimer = EventLoop.Timer.NONE;
+    private NodeTransport.Timer connectTimer = NodeTransport.Timer.NONE;
     private @Nullable RoutingTable table;
     private @Nullable ErrorDetail lastError;
 
-    RouteWatcher(Transport transport, List<String> bootstrapAddresses) {
-        this.transport = transport;
-        this.loop = transport.getLoop();
+    RouteWatcher(CallDispatcher dispatcher, List<String> bootstrapAddresses) {
+        this.dispatcher = dispatcher;
+        this.loop = dispatcher.getLoop();
         this.bootstrapAddresses = bootstrapAddresses;
         candidates.addAll(bootstrapAddresses);
     }
@@ -55,7 +56,7 @@ final class RouteWatcher {
                     connectTimeout,
                     () -> firstTable.completeExceptionally(UnavailableException.forTimeout(
                             "connection to " + String.join(",", bootstrapAddresses), connectTimeout, lastError)));
-            transport.addCloseListener(() -> watches.forEach(Watch::disconnect));
+            dispatcher.addCloseListener(() -> watches.forEach(Watch::disconnect));
             watches.forEach(Watch::connectIfIdle);
         });
         return firstTable;
@@ -69,7 +70,7 @@ final class RouteWatcher {
     private void updateCandidates(List<String> nodeAddresses, RoutingTable routes) {
         // The shuffle spreads the watches of many clients over the nodes.
         List<String> shuffled = new ArrayList<>(nodeAddresses);
-        Collections.shuffle(shuffled);
+        Collections.shuffle(shuffled, new Random(loop.getRandom().nextLong()));
         Set<String> known = new LinkedHashSet<>(shuffled);
         known.addAll(routes.getOwnerAddresses());
         known.addAll(bootstrapAddresses);
@@ -79,7 +80,7 @@ final class RouteWatcher {
         candidates.clear();
         candidates.addAll(added);
         candidates.addAll(previous);
-        transport.retainConnections(known);
+        dispatcher.retainConnections(known);
         watches.forEach(Watch::connectIfIdle);
     }
 
@@ -90,7 +91,7 @@ final class RouteWatcher {
     private final class Watch implements NodeCall.Handler<RoutingUpdate> {
         private final Backoff backoff = new Backoff();
         private final WatchTimeout timeout = new WatchTimeout();
-        private EventLoop.Timer reconnectTimer = EventLoop.Timer.NONE;
+        private NodeTransport.Timer reconnectTimer = NodeTransport.Timer.NONE;
         private @Nullable String address;
         private @Nullable NodeCall<WatchRoutesRequest, RoutingUpdate> call;
 
@@ -104,7 +105,7 @@ final class RouteWatcher {
             address = candidate.get();
             candidates.remove(address);
             candidates.add(address);
-            call = transport.startCall(address, RoutingServiceGrpc.getWatchRoutesMethod(), this);
+            call = dispatcher.startCall(address, RoutingServiceGrpc.getWatchRoutesMethod(), this);
             call.requestResponses(1);
             call.sendLast(WatchRoutesRequest.getDefaultInstance());
             scheduleReconnect(timeout.getDuration());
@@ -126,7 +127,7 @@ final class RouteWatcher {
         public void onResponse(RoutingUpdate update) {
             if (table == null) {
                 table = new RoutingTable(update.getClusterId(), update.getContainerCount());
-                transport.setClusterId(update.getClusterId());
+                dispatcher.setClusterId(update.getClusterId());
                 connectTimer.cancel();
             }
             RoutingTable routes = table;
@@ -158,7 +159,7 @@ final class RouteWatcher {
                 firstTable.completeExceptionally(new RequestRefusedException(error));
             }
             disconnect();
-            scheduleReconnect(backoff.recordFailure());
+            scheduleReconnect(backoff.recordFailure(loop));
         }
 
         private void scheduleReconnect(Duration delay) {

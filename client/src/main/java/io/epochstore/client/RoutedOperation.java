@@ -11,22 +11,22 @@ import org.jspecify.annotations.Nullable;
  * retryable error, and restarts it at once when the destination changes. Confined to the event loop.
  */
 abstract class RoutedOperation {
-    final Transport transport;
+    final CallDispatcher dispatcher;
     final EventLoop loop;
 
     private final Destination destination;
     private final Backoff backoff = new Backoff();
     private final Runnable destinationListener = this::followDestination;
     private final Runnable closeListener = this::failAsClosed;
-    private EventLoop.Timer retryTimer = EventLoop.Timer.NONE;
-    private EventLoop.Timer timeoutTimer = EventLoop.Timer.NONE;
+    private NodeTransport.Timer retryTimer = NodeTransport.Timer.NONE;
+    private NodeTransport.Timer timeoutTimer = NodeTransport.Timer.NONE;
     private @Nullable String attemptAddress;
     private @Nullable ErrorDetail lastError;
     private boolean finished;
 
-    RoutedOperation(Transport transport, Destination destination) {
-        this.transport = transport;
-        this.loop = transport.getLoop();
+    RoutedOperation(CallDispatcher dispatcher, Destination destination) {
+        this.dispatcher = dispatcher;
+        this.loop = dispatcher.getLoop();
         this.destination = destination;
     }
 
@@ -39,11 +39,11 @@ abstract class RoutedOperation {
     abstract void onFailure(EpochstoreException failure);
 
     final void start() {
-        if (transport.isClosed()) {
+        if (dispatcher.isClosed()) {
             failAsClosed();
             return;
         }
-        transport.addCloseListener(closeListener);
+        dispatcher.addCloseListener(closeListener);
         destination.addListener(destinationListener);
         followDestination();
     }
@@ -70,7 +70,7 @@ abstract class RoutedOperation {
         String failedAddress = requireNonNull(attemptAddress);
         stopAttempt();
         lastError = error;
-        retryTimer = loop.schedule(backoff.recordFailure(), this::followDestination);
+        retryTimer = loop.schedule(backoff.recordFailure(loop), this::followDestination);
         destination.reportFailure(failedAddress, error);
     }
 
@@ -93,7 +93,7 @@ abstract class RoutedOperation {
         stopAttempt();
         timeoutTimer.cancel();
         destination.removeListener(destinationListener);
-        transport.removeCloseListener(closeListener);
+        dispatcher.removeCloseListener(closeListener);
     }
 
     final boolean isFinished() {

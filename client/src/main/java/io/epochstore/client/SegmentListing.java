@@ -25,13 +25,13 @@ final class SegmentListing {
             Comparator.comparing(SegmentDescription::getNameBytes, ByteString.unsignedLexicographicalComparator());
     private static final int MAX_BUFFERED_SEGMENTS = 65_536;
 
-    private final Transport transport;
+    private final CallDispatcher dispatcher;
     private final RoutingTable routes;
     private final String namePrefix;
     private final Duration timeout;
 
-    SegmentListing(Transport transport, RoutingTable routes, String namePrefix, Duration timeout) {
-        this.transport = transport;
+    SegmentListing(CallDispatcher dispatcher, RoutingTable routes, String namePrefix, Duration timeout) {
+        this.dispatcher = dispatcher;
         this.routes = routes;
         this.namePrefix = namePrefix;
         this.timeout = timeout;
@@ -52,7 +52,7 @@ final class SegmentListing {
                 .setPageSize(
                         Math.min(MAX_BUFFERED_SEGMENTS / routes.getContainerCount(), ProtocolLimits.MAX_LIST_PAGE_SIZE))
                 .build();
-        return UnaryOperation.send(transport, () -> routes.getRoute(containerId), LIST, request, timeout);
+        return UnaryOperation.send(dispatcher, () -> routes.getRoute(containerId), LIST, request, timeout);
     }
 
     private final class ContainerIterator extends AbstractIterator<SegmentDescription> {

@@ -15,17 +15,17 @@ import java.util.Map;
 
 /** Multiplexes all subscriptions over one stream per node. Confined to the event loop. */
 final class SubscriptionStreams {
-    private final Transport transport;
+    private final CallDispatcher dispatcher;
     private final int windowBytes;
     private final Map<String, NodeStream> streams = new HashMap<>();
 
-    SubscriptionStreams(Transport transport, int windowBytes) {
-        this.transport = transport;
+    SubscriptionStreams(CallDispatcher dispatcher, int windowBytes) {
+        this.dispatcher = dispatcher;
         this.windowBytes = windowBytes;
     }
 
-    Transport getTransport() {
-        return transport;
+    CallDispatcher getDispatcher() {
+        return dispatcher;
     }
 
     int getWindowBytes() {
@@ -47,7 +47,7 @@ final class SubscriptionStreams {
 
         private NodeStream(String address) {
             this.address = address;
-            call = transport.startCall(address, SegmentServiceGrpc.getSubscribeMethod(), this);
+            call = dispatcher.startCall(address, SegmentServiceGrpc.getSubscribeMethod(), this);
             call.requestAllResponses();
         }
 
@@ -100,7 +100,7 @@ final class SubscriptionStreams {
         private void onItemAdded() {
             batchItemCount++;
             if (batchItemCount == 1) {
-                transport.getLoop().execute(this::sendBatch);
+                dispatcher.getLoop().execute(this::sendBatch);
             } else if (batchItemCount == ProtocolLimits.MAX_BATCH_ITEMS) {
                 sendBatch();
             }

@@ -33,7 +33,7 @@ final class TailSubscription extends RoutedOperation implements Subscription {
             long offset,
             SubscriptionListener listener,
             Executor listenerExecutor) {
-        super(streams.getTransport(), destination);
+        super(streams.getDispatcher(), destination);
         this.streams = streams;
         this.segmentId = segmentId;
         this.listener = listener;

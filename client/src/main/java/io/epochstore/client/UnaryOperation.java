@@ -19,8 +19,8 @@ final class UnaryOperation<Q, R> extends RoutedOperation implements NodeCall.Han
     private Q request;
     private boolean versionReceived;
 
-    private UnaryOperation(Transport transport, Destination destination, UnaryMethod<Q, R> method, Q request) {
-        super(transport, destination);
+    private UnaryOperation(CallDispatcher dispatcher, Destination destination, UnaryMethod<Q, R> method, Q request) {
+        super(dispatcher, destination);
         this.method = method;
         VersionCheck<Q> check = method.versionCheck();
         // A node does not check an absent version, so the first attempt must state 0.
@@ -32,14 +32,14 @@ final class UnaryOperation<Q, R> extends RoutedOperation implements NodeCall.Han
      * and also carries a refusal that {@code destination} throws.
      */
     static <Q, R> CompletableFuture<R> send(
-            Transport transport,
+            CallDispatcher dispatcher,
             Supplier<Destination> destination,
             UnaryMethod<Q, R> method,
             Q request,
             Duration timeout) {
         try {
-            var operation = new UnaryOperation<>(transport, destination.get(), method, request);
-            transport.getLoop().execute(() -> {
+            var operation = new UnaryOperation<>(dispatcher, destination.get(), method, request);
+            dispatcher.getLoop().execute(() -> {
                 operation.startTimeout(requireNonNull(method.descriptor().getBareMethodName()), timeout);
                 operation.start();
             });
@@ -51,7 +51,7 @@ final class UnaryOperation<Q, R> extends RoutedOperation implements NodeCall.Han
 
     @Override
     void startAttempt(String address) {
-        call = transport.startCall(address, method.descriptor(), this);
+        call = dispatcher.startCall(address, method.descriptor(), this);
         call.requestResponses(1);
         call.sendLast(request);
     }

@@ -29,14 +29,14 @@ final class WriterOpener {
                     .findFirst()
                     .orElse(ErrorDetail.getDefaultInstance()));
 
-    private final Transport transport;
+    private final CallDispatcher dispatcher;
     private final RoutingTable routes;
     private final Duration linger;
     private final Duration timeout;
     private final Map<Integer, List<PendingOpen>> pendingByContainer = new HashMap<>();
 
-    WriterOpener(Transport transport, RoutingTable routes, ClientConfig config) {
-        this.transport = transport;
+    WriterOpener(CallDispatcher dispatcher, RoutingTable routes, ClientConfig config) {
+        this.dispatcher = dispatcher;
         this.routes = routes;
         this.linger = config.linger;
         this.timeout = config.requestTimeout;
@@ -51,13 +51,13 @@ final class WriterOpener {
                 .setWriterIdLow(writerId.getLeastSignificantBits())
                 .build();
         var pending = new PendingOpen(item, new CompletableFuture<>());
-        transport.getLoop().execute(() -> queueOpen(pending));
+        dispatcher.getLoop().execute(() -> queueOpen(pending));
         return pending.result();
     }
 
     private void queueOpen(PendingOpen pending) {
         if (pendingByContainer.isEmpty()) {
-            transport.getLoop().schedule(linger, this::sendBatches);
+            dispatcher.getLoop().schedule(linger, this::sendBatches);
         }
         pendingByContainer
                 .computeIfAbsent(Routing.getContainerOfSegment(pending.item().getSegmentId()), id -> new ArrayList<>())
@@ -74,10 +74,10 @@ final class WriterOpener {
     private void sendBatch(List<PendingOpen> batch) {
         OpenWriterRequest request = OpenWriterRequest.newBuilder()
                 .addAllWriters(Lists.transform(batch, PendingOpen::item))
-                .setOpenToken(UUID.randomUUID().getLeastSignificantBits())
+                .setOpenToken(dispatcher.getLoop().createToken())
                 .build();
         UnaryOperation.send(
-                        transport,
+                        dispatcher,
                         () -> routes.getRouteOfSegment(request.getWriters(0).getSegmentId()),
                         OPEN_WRITER,
                         request,

@@ -10,7 +10,7 @@
  *       {@code ContainerAppendQueue} to an {@code AppendStream}.
  *   <li>Every other request is a {@code RoutedOperation}, which repeats its attempts at a {@code Destination}.
  *   <li>{@code RouteWatcher} keeps the destinations in the {@code RoutingTable} current.
- *   <li>{@code Transport} starts each {@code NodeCall} on a channel of the {@code ChannelPool}.
+ *   <li>{@code CallDispatcher} starts each {@code NodeCall} on a channel of the {@link io.epochstore.client.NodeTransport}.
  * </ul>
  */
 @NullMarked

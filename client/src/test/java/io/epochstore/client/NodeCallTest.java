@@ -35,7 +35,7 @@ class NodeCallTest {
                     .directExecutor()
                     .disableRetry()
                     .build();
-            var loop = new EventLoop();
+            var loop = new EventLoop(new SystemTransport(new ClientConfig(List.of(node.getAddress()))));
             var call = new NodeCall<>(
                     loop, node.getAddress(), createObservedCall(channel), new Metadata(), new Recorder());
             call.sendLast(ReadRequest.getDefaultInstance());

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.protocol.ClusterIdInterceptor;
 import io.grpc.CallOptions;
-import io.grpc.ManagedChannel;
+import io.grpc.Channel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import java.util.LinkedHashSet;
@@ -15,19 +15,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts calls to the nodes, and tells their owners when the client closes. Confined to the event loop.
  */
-final class Transport {
+final class CallDispatcher {
     private static final int SEND_BUFFER_BYTES = 4 << 20;
     private static final CallOptions CALL_OPTIONS = CallOptions.DEFAULT.withOnReadyThreshold(SEND_BUFFER_BYTES);
 
     private final EventLoop loop;
-    private final ChannelPool channels;
+    private final NodeTransport transport;
     private final Set<Runnable> closeListeners = new LinkedHashSet<>();
     private @Nullable String clusterId;
     private boolean closed;
 
-    Transport(EventLoop loop, ChannelPool channels) {
-        this.loop = loop;
-        this.channels = channels;
+    CallDispatcher(NodeTransport transport) {
+        this.loop = new EventLoop(transport);
+        this.transport = transport;
     }
 
     EventLoop getLoop() {
@@ -45,7 +45,7 @@ final class Transport {
 
     <Q, R> NodeCall<Q, R> startCall(Connection key, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler) {
         checkState(!closed, "call %s started after close", method.getFullMethodName());
-        ManagedChannel channel = channels.prepareChannel(key);
+        Channel channel = transport.getChannel(key.address(), key.index());
         Metadata headers = new Metadata();
         if (clusterId != null) {
             headers.put(ClusterIdInterceptor.CLUSTER_ID_HEADER, clusterId);
@@ -53,9 +53,9 @@ final class Transport {
         return new NodeCall<>(loop, key.address(), channel.newCall(method, CALL_OPTIONS), headers, handler);
     }
 
-    /** See {@link ChannelPool#retainConnections}. */
+    /** See {@link NodeTransport#retainChannels}. */
     void retainConnections(Set<String> addresses) {
-        channels.retainConnections(addresses);
+        transport.retainChannels(addresses);
     }
 
     void addCloseListener(Runnable listener) {
@@ -74,6 +74,6 @@ final class Transport {
         closed = true;
         List.copyOf(closeListeners).forEach(Runnable::run);
         closeListeners.clear();
-        channels.close();
+        transport.close();
     }
 }

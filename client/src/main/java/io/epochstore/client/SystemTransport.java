@@ -1,0 +1,90 @@
+package io.epochstore.client;
+
+import io.grpc.Channel;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Real sockets, the system clock and two threads.
+ *
+ * <p>The threads exit when idle and are never shut down. A request that races with the closing of the client therefore
+ * still reaches the loop and fails there, instead of being dropped.
+ */
+final class SystemTransport implements NodeTransport {
+    private static final long IDLE_THREAD_TIMEOUT_SECONDS = 2;
+
+    private final ChannelPool channels;
+    private final RandomGenerator random = new SecureRandom();
+    private final ScheduledThreadPoolExecutor loop;
+    private final ThreadPoolExecutor callbackExecutor;
+
+    SystemTransport(ClientConfig config) {
+        channels = new ChannelPool(config.credentials, config.proxy);
+        loop = new ScheduledThreadPoolExecutor(1, task -> createDaemonThread(task, "epochstore-client-loop"));
+        loop.setRemoveOnCancelPolicy(true);
+        loop.setKeepAliveTime(IDLE_THREAD_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        loop.allowCoreThreadTimeOut(true);
+        callbackExecutor = new ThreadPoolExecutor(
+                1,
+                1,
+                IDLE_THREAD_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                task -> createDaemonThread(task, "epochstore-client-callback"));
+        callbackExecutor.allowCoreThreadTimeOut(true);
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(task);
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        Future<?> scheduled = loop.schedule(task, TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+        return () -> scheduled.cancel(false);
+    }
+
+    @Override
+    public void executeCallback(Runnable callback) {
+        callbackExecutor.execute(callback);
+    }
+
+    @Override
+    public Channel getChannel(String address, int connectionIndex) {
+        return channels.prepareChannel(new Connection(address, connectionIndex));
+    }
+
+    @Override
+    public void retainChannels(Set<String> addresses) {
+        channels.retainConnections(addresses);
+    }
+
+    @Override
+    public void close() {
+        channels.close();
+    }
+
+    private static Thread createDaemonThread(Runnable task, String name) {
+        Thread thread = new Thread(task, name);
+        thread.setDaemon(true);
+        return thread;
+    }
+}
