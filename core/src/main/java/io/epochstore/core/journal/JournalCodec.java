@@ -137,7 +137,7 @@ final class JournalCodec {
                         body.readList(reader -> TableChunkDescriptor.readFrom(reader, containerId)));
             case ADVANCE_LOG -> new AdvanceLog(body.readVarLong(), body.readVarLong(), body.readVarLong());
             case REMOVE_GARBAGE -> new RemoveGarbage(ChunkKey.readFrom(body, containerId), body.readVarLong());
-            default -> throw body.newCorruption("unknown journal edit tag " + tag);
+            default -> throw body.newUnknownTag("journal edit", tag);
         };
     }
 }

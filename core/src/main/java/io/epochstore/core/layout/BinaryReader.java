@@ -114,6 +114,11 @@ public final class BinaryReader {
         return readRawBytes(readVarInt());
     }
 
+    /** Consumes {@code length} bytes, and returns a reader of them that shares this reader's array. */
+    public BinaryReader readSlice(int length) {
+        return new BinaryReader(key, array, consumeBytes(length), length);
+    }
+
     public String readString() {
         try {
             return StandardCharsets.UTF_8
@@ -169,6 +174,13 @@ public final class BinaryReader {
     /** Returns an exception that names the object being read. */
     public CorruptObjectException newCorruption(String detail) {
         return new CorruptObjectException(key, detail);
+    }
+
+    /** Returns the exception for a tag that only a later version writes. The checksum has excluded damage. */
+    public IncompatibleStoreException newUnknownTag(String tagKind, int tag) {
+        return new IncompatibleStoreException(
+                "object %s has the unknown %s tag %d; this build supports format versions up to %d"
+                        .formatted(key, tagKind, tag, Format.VERSION));
     }
 
     /** Advances by {@code length} bytes, and returns the index of the first. */

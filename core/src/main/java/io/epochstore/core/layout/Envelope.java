@@ -45,7 +45,7 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
     }
 
     static byte[] encode(ObjectKind kind, UUID clusterId, String key, byte[] body) {
-        var identity = new BinaryWriter().writeVarInt(Format.VERSION);
+        var identity = new BinaryWriter().writeVarInt(kind == ObjectKind.EPOCH ? Format.VERSION : Format.FIRST_VERSION);
         kind.writeTo(identity);
         identity.writeUuid(clusterId).writeString(key);
         int length = Math.addExact(PREFIX_BYTES + identity.getSize() + Integer.BYTES, body.length);
@@ -117,9 +117,10 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
         BinaryReader reader = BinaryReader.verifyChecksum(key, bytes, 0, readLength(key, bytes));
         reader.skipBytes(PREFIX_BYTES);
         int version = reader.readVarInt();
-        if (version != Format.VERSION) {
-            throw new IncompatibleStoreException("object %s has format version %d; this build supports version %d"
-                    .formatted(key, version, Format.VERSION));
+        if (version < Format.FIRST_VERSION || version > Format.VERSION) {
+            throw new IncompatibleStoreException(
+                    "object %s has format version %d; this build supports versions %d to %d"
+                            .formatted(key, version, Format.FIRST_VERSION, Format.VERSION));
         }
         var envelope = new Envelope(ObjectKind.readFrom(reader), reader.readUuid(), reader);
         String storedKey = reader.readString();

@@ -2,7 +2,14 @@ package io.epochstore.core.layout;
 
 /** Constants of the stored format. Owners and their successors must agree on them, so none is configurable. */
 public final class Format {
-    public static final int VERSION = 1;
+    /**
+     * The version in the epoch records that this build writes, and the highest that it reads. It covers every object of
+     * the epoch, so an older build refuses a container before it seals anything.
+     */
+    public static final int VERSION = 2;
+
+    /** The version in all other envelopes. It never rises, so that an owner of any version recognizes a seal. */
+    public static final int FIRST_VERSION = 1;
 
     /** The epoch of a container's first owner. Epoch 0 means that the container has never had an owner. */
     public static final long FIRST_EPOCH = 1;

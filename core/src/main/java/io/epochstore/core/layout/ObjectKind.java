@@ -30,6 +30,6 @@ public enum ObjectKind {
                 return kind;
             }
         }
-        throw reader.newCorruption("unknown object kind " + code);
+        throw reader.newUnknownTag("object kind", code);
     }
 }

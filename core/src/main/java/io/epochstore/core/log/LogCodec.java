@@ -114,7 +114,7 @@ final class LogCodec {
             case TRUNCATE_SEGMENT -> new TruncateSegment(segmentId, reader.readVarLong());
             case DELETE_SEGMENT -> new DeleteSegment(segmentId, reader.readString());
             case SET_RETENTION -> new SetRetention(segmentId, readRetention(reader));
-            default -> throw reader.newCorruption("unknown log operation tag " + tag);
+            default -> throw reader.newUnknownTag("log operation", tag);
         };
     }
 

@@ -45,7 +45,7 @@ final class FixtureBucket {
     private FixtureBucket() {}
 
     static NavigableMap<String, byte[]> readObjects() {
-        return ObjectArchive.readObjects(FILE_NAME);
+        return ObjectArchive.readObjects(1, FILE_NAME);
     }
 
     /** Writes an equivalent bucket with the current code. */

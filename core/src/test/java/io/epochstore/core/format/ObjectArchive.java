@@ -12,18 +12,19 @@ import java.util.TreeMap;
 
 /** A text file of stored objects: for each, a line with its key, lines of hexadecimal content, and an empty line. */
 public final class ObjectArchive {
-    private static final Path DIRECTORY = Path.of("src/test/resources/format-v1");
+    private static final Path DIRECTORY = Path.of("src/test/resources");
     private static final BaseEncoding ENCODING =
             BaseEncoding.base16().lowerCase().withSeparator("\n", 96);
 
     private ObjectArchive() {}
 
-    public static NavigableMap<String, byte[]> readObjects(String fileName) {
+    public static NavigableMap<String, byte[]> readObjects(int formatVersion, String fileName) {
         NavigableMap<String, byte[]> objects = new TreeMap<>();
         try {
             for (String entry : Splitter.on("\n\n")
                     .omitEmptyStrings()
-                    .split(String.join("\n", Files.readAllLines(DIRECTORY.resolve(fileName))))) {
+                    .split(String.join(
+                            "\n", Files.readAllLines(DIRECTORY.resolve("format-v" + formatVersion, fileName))))) {
                 int keyLength = entry.indexOf('\n');
                 objects.put(entry.substring(0, keyLength), ENCODING.decode(entry.substring(keyLength)));
             }

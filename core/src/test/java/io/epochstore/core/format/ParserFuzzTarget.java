@@ -47,7 +47,7 @@ import java.util.function.IntConsumer;
  */
 public final class ParserFuzzTarget {
     private static final int RAW_INPUT_FLAG = 0x80;
-    private static final Map<String, byte[]> GOLDEN_OBJECTS = ObjectArchive.readObjects(SampleObjects.GOLDEN_FILE);
+    private static final Map<String, byte[]> GOLDEN_OBJECTS = ObjectArchive.readObjects(1, SampleObjects.GOLDEN_FILE);
     private static final InMemoryObjectStore OBJECTS = new InMemoryObjectStore();
     private static final ContainerStore STORE = SampleObjects.openStore(OBJECTS);
     private static final Scheduler SCHEDULER = new InlineScheduler();

@@ -21,7 +21,7 @@ class RetentionPauseRecordsTest {
         records.writeIfNewer(new RetentionPause(true, 1));
         records.writeIfNewer(new RetentionPause(false, 300));
 
-        assertThat(store.getObjects()).containsExactlyEntriesOf(ObjectArchive.readObjects("retention-pause.txt"));
+        assertThat(store.getObjects()).containsExactlyEntriesOf(ObjectArchive.readObjects(1, "retention-pause.txt"));
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.epochstore.core.journal.JournalRecord;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.Slot;
@@ -29,8 +30,10 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Pins format version 1. A failure means that the code is incompatible with existing stores: never edit the golden file. */
+/** Pins the stored format. A failure means that the code is incompatible with existing stores: never edit a released golden file. */
 class StoredFormatTest {
     @Test
     void writersProduceTheGoldenBytes() {
@@ -38,16 +41,17 @@ class StoredFormatTest {
                 SampleObjects.GOLDEN.writeObjects().getObjects();
         ObjectArchive.writeCandidate(SampleObjects.GOLDEN_FILE, written);
 
-        NavigableMap<String, byte[]> golden = ObjectArchive.readObjects(SampleObjects.GOLDEN_FILE);
+        NavigableMap<String, byte[]> golden = ObjectArchive.readObjects(Format.VERSION, SampleObjects.GOLDEN_FILE);
         assertThat(written.keySet()).isEqualTo(golden.keySet());
         golden.forEach((key, expected) ->
                 assertThat(written.get(key)).as(key).inHexadecimal().isEqualTo(expected));
     }
 
-    @Test
-    void readersDecodeTheGoldenBytes() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void readersDecodeTheGoldenBytes(int formatVersion) {
         var objects = new InMemoryObjectStore();
-        objects.getObjects().putAll(ObjectArchive.readObjects(SampleObjects.GOLDEN_FILE));
+        objects.getObjects().putAll(ObjectArchive.readObjects(formatVersion, SampleObjects.GOLDEN_FILE));
         assertDecodesTo(SampleObjects.GOLDEN, objects);
     }
 

@@ -9,6 +9,7 @@ import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Envelope;
+import io.epochstore.core.layout.IncompatibleStoreException;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.Slot;
 import io.epochstore.core.log.LogOperation.AppendData;
@@ -119,13 +120,16 @@ class LogFormatTest {
     }
 
     @Property(tries = 3000)
-    void malformedBodyWithAValidChecksumFailsOnlyAsCorruption(@ForAll @IntRange int position, @ForAll byte value) {
+    void malformedBodyWithAValidChecksumFailsOnlyAsCorruptionOrUnknownTag(
+            @ForAll @IntRange int position, @ForAll byte value) {
         BinaryReader original = Envelope.decode(CLUSTER_ID, KEY, encodeTwoAppends());
         byte[] body = original.readRawBytes(original.getRemaining());
         body[position % body.length] = value;
         try {
             assertThat(LogCodec.decode(CLUSTER_ID, KEY, Envelope.encode(CLUSTER_ID, KEY, body)))
                     .isInstanceOf(Slot.Written.class);
+        } catch (IncompatibleStoreException unknownTag) {
+            assertThat(unknownTag).hasMessageContainingAll("c1/E2/log/O", "unknown log operation tag");
         } catch (CorruptObjectException exception) {
             assertThat(exception.getKey()).isEqualTo(KEY.format());
         }

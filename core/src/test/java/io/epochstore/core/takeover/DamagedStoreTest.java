@@ -104,7 +104,7 @@ class DamagedStoreTest {
             });
             assertThatThrownBy(() -> fixture.startOwner("contender"))
                     .isInstanceOf(IncompatibleStoreException.class)
-                    .hasMessageContaining("format version 2");
+                    .hasMessageContaining("format version " + (Format.VERSION + 1));
             assertThat(fixture.getObjects()).containsOnlyKeys("c7/epoch/E1");
         });
     }
