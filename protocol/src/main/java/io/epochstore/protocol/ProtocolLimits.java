@@ -26,5 +26,8 @@ public final class ProtocolLimits {
     /** The maximum interval between two updates of a routing watch. */
     public static final long ROUTING_HEARTBEAT_MILLIS = 500;
 
+    /** The interval at which a client repeats its report of a node that it cannot use. */
+    public static final long UNUSABLE_NODE_REPORT_MILLIS = 1000;
+
     private ProtocolLimits() {}
 }

@@ -3,6 +3,7 @@ package io.epochstore.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochstore.protocol.v1.Route;
+import io.grpc.Metadata;
 import java.util.Comparator;
 import java.util.zip.CRC32C;
 
@@ -11,6 +12,13 @@ public final class Routing {
     /** Orders the routes of one container from oldest to newest. */
     public static final Comparator<Route> VERSION_ORDER =
             Comparator.comparingLong(Route::getEpoch).thenComparing(Route::getServing);
+
+    /**
+     * The optional request header that holds the id of a node that the client cannot use. The receiver relays the whole
+     * call to that node. It applies to {@code SegmentService} and to {@code RunMaintenance}.
+     */
+    public static final Metadata.Key<String> FORWARD_TO_HEADER =
+            Metadata.Key.of("epochstore-forward-to", Metadata.ASCII_STRING_MARSHALLER);
 
     private static final int CONTAINER_ID_MASK = 0xFFFF;
 

@@ -36,6 +36,7 @@ public final class AccessInterceptor implements ServerInterceptor {
     private static final ImmutableMap<String, Permission> SEGMENT_PERMISSIONS =
             ImmutableMap.<String, Permission>builder()
                     .put(RoutingServiceGrpc.getWatchRoutesMethod().getFullMethodName(), Permission.DESCRIBE)
+                    .put(RoutingServiceGrpc.getReportUnusableNodeMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(HealthGrpc.getWatchMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(ServerReflectionGrpc.getServerReflectionInfoMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(SegmentServiceGrpc.getGetSegmentInfoMethod().getFullMethodName(), Permission.DESCRIBE)

@@ -1,8 +1,12 @@
 package io.epochstore.server.rpc;
 
+import io.epochstore.protocol.v1.ReportUnusableNodeRequest;
+import io.epochstore.protocol.v1.ReportUnusableNodeResponse;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.epochstore.protocol.v1.RoutingUpdate;
 import io.epochstore.protocol.v1.WatchRoutesRequest;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.host.RoutingTable;
@@ -12,12 +16,14 @@ import io.grpc.stub.StreamObserver;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Streams the routing table to clients. A slow client skips intermediate states. Thread-safe. */
 public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplBase {
     private final String clusterId;
     private final Coordinator coordinator;
     private final RoutingTable routingTable;
+    private final List<ReportListener> reportListeners = new CopyOnWriteArrayList<>();
 
     /** What each client has received. Guarded by this. */
     private final Map<ResponseStream<RoutingUpdate>, Progress> watches = new HashMap<>();
@@ -26,6 +32,13 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
     private List<String> nodeAddresses = List.of();
 
     private record Progress(long tableVersion, List<String> nodeAddresses) {}
+
+    /** Receives clients' reports on an event loop, so it must not block. */
+    @FunctionalInterface
+    public interface ReportListener {
+        /** Called when an authenticated client reports that it cannot use {@code member}. */
+        void onUnusableNodeReport(Member member, ReportUnusableNodeRequest.Cause cause);
+    }
 
     public RoutingService(String clusterId, Coordinator coordinator, RoutingTable routingTable) {
         this.clusterId = clusterId;
@@ -42,6 +55,22 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
                 .setContainerCount(coordinator.getView().assignment().getContainersCount());
         watches.put(stream, sendUpdate(stream, new Progress(0, List.of()), first));
         stream.addTerminationListener(() -> removeWatch(stream));
+    }
+
+    @Override
+    public void reportUnusableNode(
+            ReportUnusableNodeRequest request, StreamObserver<ReportUnusableNodeResponse> responses) {
+        for (MemberEntry entry : coordinator.getView().assignment().getMembersList()) {
+            if (entry.getMember().getNodeId().equals(request.getNodeId())) {
+                reportListeners.forEach(
+                        listener -> listener.onUnusableNodeReport(entry.getMember(), request.getCause()));
+            }
+        }
+        Calls.completeCall(responses, ReportUnusableNodeResponse.getDefaultInstance());
+    }
+
+    public void addReportListener(ReportListener listener) {
+        reportListeners.add(listener);
     }
 
     /** Sends each client what has changed, which may be nothing. */
