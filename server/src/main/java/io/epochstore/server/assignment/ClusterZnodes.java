@@ -1,23 +1,24 @@
 package io.epochstore.server.assignment;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.MessageLite;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.AssignmentChanges;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.server.assignment.ZooKeeperSession.Update;
+import io.epochstore.server.assignment.ZooKeeperSession.Znode;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.curator.framework.CuratorFramework;
+import java.util.random.RandomGenerator;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
-import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * process. Every call blocks and makes one attempt.
  */
 final class ClusterZnodes {
-    private final CuratorFramework curator;
+    private final ZooKeeperSession session;
+    private final RandomGenerator random;
     private final String assignmentPath;
     private final String changesPath;
     private final String membersPath;
@@ -36,8 +38,9 @@ final class ClusterZnodes {
 
     private AssignmentChanges changes = AssignmentChanges.getDefaultInstance();
 
-    ClusterZnodes(CuratorFramework curator, String clusterId, Member self, Runnable onChange) {
-        this.curator = curator;
+    ClusterZnodes(ZooKeeperSession session, RandomGenerator random, String clusterId, Member self, Runnable onChange) {
+        this.session = session;
+        this.random = random;
         this.assignmentPath = ZKPaths.makePath("epochstore", clusterId, "assignment");
         this.changesPath = ZKPaths.makePath("epochstore", clusterId, "changes");
         this.membersPath = ZKPaths.makePath("epochstore", clusterId, "members");
@@ -59,8 +62,7 @@ final class ClusterZnodes {
     ClusterView readView(ClusterView previous, boolean includeRegistrations) throws Exception {
         ClusterView view = changesWatch.pollFired() ? readAssignment(previous) : previous;
         String ownPath = getMemberPath(self.getIncarnation());
-        if (ownRegistrationWatch.pollFired()
-                && curator.checkExists().usingWatcher(ownRegistrationWatch).forPath(ownPath) == null) {
+        if (ownRegistrationWatch.pollFired() && !session.exists(ownPath, ownRegistrationWatch)) {
             createIfAbsent(ownPath, CreateMode.EPHEMERAL, self);
         }
         Map<Long, Member> registrations = Map.of();
@@ -78,19 +80,12 @@ final class ClusterZnodes {
         if (changes.getRevision() != expected.assignment().getRevision()) {
             return false;
         }
-        Assignment next = assignment.toBuilder()
-                .setRevision(ThreadLocalRandom.current().nextLong())
-                .build();
+        Assignment next = assignment.toBuilder().setRevision(random.nextLong()).build();
         AssignmentChanges nextChanges = AssignmentDeltas.appendDelta(changes, expected.assignment(), next);
         try {
-            curator.transaction()
-                    .forOperations(
-                            curator.transactionOp()
-                                    .setData()
-                                    .compressed()
-                                    .withVersion(expected.version())
-                                    .forPath(changesPath, nextChanges.toByteArray()),
-                            curator.transactionOp().setData().compressed().forPath(assignmentPath, next.toByteArray()));
+            session.setData(List.of(
+                    new Update(changesPath, nextChanges.toByteString(), expected.version()),
+                    new Update(assignmentPath, next.toByteString(), ZooKeeperSession.ANY_VERSION)));
             return true;
         } catch (KeeperException.BadVersionException _) {
             return false;
@@ -99,20 +94,19 @@ final class ClusterZnodes {
 
     /** Makes the session's later reads reflect every earlier write. */
     void syncWithLeader() throws Exception {
-        // Curator's sync runs in the background and drops its failure, after which the next read could be stale.
-        curator.getZookeeperClient().getZooKeeper().sync(assignmentPath);
+        session.sync(assignmentPath);
         changesWatch.fired.set(true);
     }
 
     /** Returns when the server has answered one request. */
     void pingServer() throws Exception {
-        curator.checkExists().forPath(assignmentPath);
+        session.exists(assignmentPath, null);
     }
 
     private ClusterView readAssignment(ClusterView previous) throws Exception {
-        var stat = new Stat();
+        int version;
         try {
-            readChanges(stat);
+            version = readChanges();
         } catch (KeeperException.NoNodeException _) {
             createIfAbsent(assignmentPath, CreateMode.PERSISTENT, previous.assignment());
             long revision = readCompleteAssignment().getRevision();
@@ -120,26 +114,23 @@ final class ClusterZnodes {
                     changesPath,
                     CreateMode.PERSISTENT,
                     AssignmentChanges.newBuilder().setRevision(revision).build());
-            readChanges(stat);
+            version = readChanges();
         }
         // A complete assignment may be newer than the version. The watch has then fired, and a compare-and-set fails.
         Optional<Assignment> updated = AssignmentDeltas.applyChanges(previous.assignment(), changes);
         return new ClusterView(
-                updated.isPresent() ? updated.get() : readCompleteAssignment(),
-                stat.getVersion(),
-                previous.registrations());
+                updated.isPresent() ? updated.get() : readCompleteAssignment(), version, previous.registrations());
     }
 
-    private void readChanges(Stat stat) throws Exception {
-        changes = AssignmentChanges.parseFrom(curator.getData()
-                .decompressed()
-                .storingStatIn(stat)
-                .usingWatcher(changesWatch)
-                .forPath(changesPath));
+    /** Reads {@link #changes}, and returns the version of its znode. */
+    private int readChanges() throws Exception {
+        Znode znode = session.getData(changesPath, changesWatch);
+        changes = AssignmentChanges.parseFrom(znode.data());
+        return znode.version();
     }
 
     private Assignment readCompleteAssignment() throws Exception {
-        return Assignment.parseFrom(curator.getData().decompressed().forPath(assignmentPath));
+        return Assignment.parseFrom(session.getData(assignmentPath, null).data());
     }
 
     private Map<Long, Member> readRegistrations(ClusterView view) throws Exception {
@@ -148,8 +139,7 @@ final class ClusterZnodes {
                 .getMembersList()
                 .forEach(entry -> knownMembers.put(entry.getMember().getIncarnation(), entry.getMember()));
         Map<Long, Member> registrations = new HashMap<>();
-        for (String name :
-                curator.getChildren().usingWatcher(registrationsWatch).forPath(membersPath)) {
+        for (String name : session.getChildren(membersPath, registrationsWatch)) {
             long incarnation = HexFormat.fromHexDigitsToLong(name);
             Member member =
                     knownMembers.containsKey(incarnation) ? knownMembers.get(incarnation) : readMember(incarnation);
@@ -157,12 +147,13 @@ final class ClusterZnodes {
                 registrations.put(incarnation, member);
             }
         }
-        return Map.copyOf(registrations);
+        return ImmutableMap.copyOf(registrations);
     }
 
     private @Nullable Member readMember(long incarnation) throws Exception {
         try {
-            return Member.parseFrom(curator.getData().decompressed().forPath(getMemberPath(incarnation)));
+            return Member.parseFrom(
+                    session.getData(getMemberPath(incarnation), null).data());
         } catch (KeeperException.NoNodeException _) {
             return null;
         }
@@ -170,11 +161,7 @@ final class ClusterZnodes {
 
     private void createIfAbsent(String path, CreateMode mode, MessageLite content) throws Exception {
         try {
-            curator.create()
-                    .compressed()
-                    .creatingParentsIfNeeded()
-                    .withMode(mode)
-                    .forPath(path, content.toByteArray());
+            session.create(path, mode, content.toByteString());
         } catch (KeeperException.NodeExistsException _) {
             // Another member, or an earlier attempt, created it.
         }

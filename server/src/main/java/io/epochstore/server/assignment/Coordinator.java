@@ -1,32 +1,24 @@
 package io.epochstore.server.assignment;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstore.core.layout.RetentionPause;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.CoalescingTask;
-import io.epochstore.server.security.ZooKeeperSecurity;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.retry.RetryNTimes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,48 +31,41 @@ public final class Coordinator implements AutoCloseable {
     public static final int MAX_CONTAINERS = 16_384;
 
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
-    private static final int SESSION_TIMEOUT_MILLIS = 6_000;
-    private static final int CONNECTION_TIMEOUT_MILLIS = 1_000;
     private static final int PING_INTERVAL_TICKS = 4;
     private static final int STALE_TICKS = 9;
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_WRITE_ATTEMPTS = 100;
 
-    private final CuratorFramework curator;
+    private final ZooKeeperSession session;
+    private final Scheduler scheduler;
     private final ClusterZnodes znodes;
-    private final ExecutorService executor = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("coordinator").daemon().factory());
+    private final Executor executor;
     private final List<Consumer<ClusterView>> listeners = new CopyOnWriteArrayList<>();
-    private final CoalescingTask pollTask =
-            new CoalescingTask(executor, this::pollServer, defect -> LOG.error("ZooKeeper poll failed", defect));
+    private final CoalescingTask pollTask;
     private final AtomicBoolean viewOutdated = new AtomicBoolean(true);
     private final AtomicInteger ticksSinceResponse = new AtomicInteger(STALE_TICKS);
     private volatile ClusterView view;
     private volatile boolean registrationsWatched;
 
     public Coordinator(
-            String connectString, ZooKeeperSecurity security, String clusterId, int containerCount, Member self) {
+            ZooKeeperSession session, Environment environment, String clusterId, int containerCount, Member self) {
         this.view = ClusterView.createEmpty(containerCount);
-        this.curator = security.createCuratorBuilder()
-                .connectString(connectString)
-                // The addresses in the ensemble's own configuration may be unreachable from this node.
-                .ensembleTracker(false)
-                .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)
-                .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)
-                .retryPolicy(new RetryNTimes(0, 0))
-                .build();
-        this.znodes = new ClusterZnodes(curator, clusterId, self, this::invalidateView);
+        this.session = session;
+        this.scheduler = environment.scheduler();
+        this.executor = session.getRequestExecutor();
+        this.pollTask =
+                new CoalescingTask(executor, this::pollServer, defect -> LOG.error("ZooKeeper poll failed", defect));
+        this.znodes = new ClusterZnodes(session, environment.random(), clusterId, self, this::invalidateView);
     }
 
     /** Connects and registers in the background. No view has a retention pause older than {@code storedPause}. */
     public void start(RetentionPause storedPause) {
         view = view.mergeRetentionPause(storedPause);
-        curator.getConnectionStateListenable().addListener((_, state) -> {
-            LOG.info("ZooKeeper connection is {}", state);
+        session.addConnectionListener(() -> {
             znodes.invalidateWatches();
             invalidateView();
         });
-        curator.start();
+        session.start();
     }
 
     public ClusterView getView() {
@@ -99,11 +84,11 @@ public final class Coordinator implements AutoCloseable {
 
     /** Runs {@code listener}, which must not block, each time that a connection is established or lost. */
     void addConnectionListener(Runnable listener) {
-        curator.getConnectionStateListenable().addListener((_, _) -> listener.run());
+        session.addConnectionListener(listener);
     }
 
     boolean isConnected() {
-        return curator.getZookeeperClient().isConnected();
+        return session.isConnected();
     }
 
     /** Puts {@code storedPause} into this member's view if it is newer, even while ZooKeeper is unreachable. */
@@ -122,8 +107,8 @@ public final class Coordinator implements AutoCloseable {
         listeners.add(listener);
         try {
             listener.accept(view);
-            return result.completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
+            scheduler.awaitCompletion(result, timeout);
+            return result.getNow(Optional.empty());
         } finally {
             listeners.remove(listener);
         }
@@ -152,13 +137,8 @@ public final class Coordinator implements AutoCloseable {
             ClusterView view = views.get();
             Assignment.Builder next = view.assignment().toBuilder();
             change.accept(next);
-            try {
-                CompletableFuture<Boolean> written = compareAndSetAssignment(view, next.build());
-                if (requireNonNull(Uninterruptibles.getUninterruptibly(written, WRITE_TIMEOUT))) {
-                    return;
-                }
-            } catch (ExecutionException | TimeoutException failure) {
-                throw new CoordinationException("ZooKeeper is unreachable", failure);
+            if (awaitWrite(compareAndSetAssignment(view, next.build()))) {
+                return;
             }
         }
         throw new CoordinationException(
@@ -182,8 +162,17 @@ public final class Coordinator implements AutoCloseable {
 
     @Override
     public void close() {
-        executor.shutdown();
-        curator.close();
+        session.close();
+    }
+
+    private boolean awaitWrite(CompletableFuture<Boolean> written) {
+        if (!scheduler.awaitCompletion(written, WRITE_TIMEOUT)) {
+            throw new CoordinationException("ZooKeeper is unreachable");
+        }
+        if (written.isCompletedExceptionally()) {
+            throw new CoordinationException("ZooKeeper is unreachable", written.exceptionNow());
+        }
+        return written.resultNow();
     }
 
     private void invalidateView() {

@@ -6,7 +6,9 @@ import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.CoalescingTask;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.heartbeat.FailureDetector;
@@ -17,9 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,16 +37,19 @@ public final class ClusterAgent implements AutoCloseable {
     private final long self;
     private final Coordinator coordinator;
     private final LocalMember localMember;
-    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("cluster-agent").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final Environment environment;
+    private final SerialExecutor executor;
     private final CoalescingTask evaluationTask =
-            new CoalescingTask(executor, this::evaluateCluster, ClusterAgent::logDefect);
+            new CoalescingTask(this::executeUnlessClosed, this::evaluateCluster, ClusterAgent::logDefect);
     private final CoalescingTask heartbeatTask =
-            new CoalescingTask(executor, this::publishHeartbeat, ClusterAgent::logDefect);
+            new CoalescingTask(this::executeUnlessClosed, this::publishHeartbeat, ClusterAgent::logDefect);
+    private final CoalescingTask tickTask =
+            new CoalescingTask(this::executeUnlessClosed, this::runTick, ClusterAgent::logDefect);
     private final FailureDetector detector;
     private final Controller controller;
     private PeerHealth ownHealth = PeerHealth.Missing.UNKNOWN;
     private long tickCount;
+    private boolean closed;
 
     /** The last tick at which this member had no reason to replace the controller. */
     private long controllerValidTick;
@@ -63,19 +65,25 @@ public final class ClusterAgent implements AutoCloseable {
         Heartbeat publishHeartbeat();
     }
 
-    public ClusterAgent(Member self, Coordinator coordinator, HeartbeatTransport transport, LocalMember localMember) {
+    public ClusterAgent(
+            Member self,
+            Coordinator coordinator,
+            HeartbeatTransport transport,
+            LocalMember localMember,
+            Environment environment) {
+        this.environment = environment;
+        this.executor = environment.scheduler().newSerialExecutor();
         this.self = self.getIncarnation();
         this.coordinator = coordinator;
         this.localMember = localMember;
-        this.detector = new FailureDetector(transport, executor, evaluationTask::schedule);
+        this.detector = new FailureDetector(transport, this::executeUnlessClosed, evaluationTask::schedule);
         this.controller = new Controller(this.self);
     }
 
     public void start() {
         heartbeatTask.schedule();
         coordinator.addListener(_ -> evaluationTask.schedule());
-        var tickTask = new CoalescingTask(Runnable::run, this::onTick, ClusterAgent::logDefect);
-        var _ = executor.scheduleWithFixedDelay(tickTask::schedule, 0, TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        tickTask.schedule();
     }
 
     /** Publishes a heartbeat now, because a state in it has changed. Thread-safe. */
@@ -85,13 +93,30 @@ public final class ClusterAgent implements AutoCloseable {
 
     @Override
     public void close() {
-        CompletableFuture<Void> stopped = CompletableFuture.runAsync(
-                () -> {
-                    detector.setMonitoredPeers(List.of(), 0);
-                    executor.shutdownNow();
-                },
-                executor);
-        stopped.join();
+        environment
+                .scheduler()
+                .await(CompletableFuture.runAsync(
+                        () -> {
+                            detector.setMonitoredPeers(List.of(), 0);
+                            closed = true;
+                        },
+                        executor));
+    }
+
+    private void executeUnlessClosed(Runnable action) {
+        executor.execute(() -> {
+            if (!closed) {
+                action.run();
+            }
+        });
+    }
+
+    private void runTick() {
+        try {
+            onTick();
+        } finally {
+            executor.schedule(TICK_INTERVAL, tickTask::schedule);
+        }
     }
 
     private void onTick() {
@@ -131,16 +156,18 @@ public final class ClusterAgent implements AutoCloseable {
         coordinator.setRegistrationsWatched(observes || !Election.isSuccessor(view, self));
         if (controls && mayWrite && view.hasRegistrations()) {
             controller
-                    .planAssignment(view, this::getHealth, System.nanoTime())
+                    .planAssignment(view, this::getHealth, environment.clock().nanoTime())
                     .ifPresent(next -> writeAssignment(view, next));
         } else {
-            controller.observeCluster(view, this::getHealth, System.nanoTime());
+            controller.observeCluster(view, this::getHealth, environment.clock().nanoTime());
         }
     }
 
     private boolean shouldControl(ClusterView view) {
         long current = view.assignment().getController();
-        if (current == self || !controller.mayClaim(view, this::getHealth, System.nanoTime())) {
+        if (current == self
+                || !controller.mayClaim(
+                        view, this::getHealth, environment.clock().nanoTime())) {
             controllerValidTick = tickCount;
             return current == self;
         }

@@ -153,12 +153,12 @@ final class ContainerSupervisor {
         boolean permitted = true;
         while (continueRunning()) {
             if (permitted) {
-                Stopwatch stopwatch = Stopwatch.createStarted();
+                long startNanos = context.clock().nanoTime();
                 Container container = createInstance();
                 Termination termination = runInstance(container);
                 latestEpoch = Math.max(latestEpoch, container.getStatus().epoch());
                 if (termination.reason() == Termination.Reason.HANDED_OFF
-                        || stopwatch.elapsed().compareTo(MAX_BACKOFF) > 0) {
+                        || context.clock().nanoTime() - startNanos > MAX_BACKOFF.toNanos()) {
                     backoff = MIN_BACKOFF;
                 }
             }
@@ -181,7 +181,9 @@ final class ContainerSupervisor {
 
     private synchronized Container createInstance() {
         var created = new Tenure(
-                context.factory().createContainer(containerId), roles.getEntry().getLoadBytesPerSecond());
+                context.factory().createContainer(containerId),
+                roles.getEntry().getLoadBytesPerSecond(),
+                context.clock());
         tenure = created;
         retentionPaused = false;
         roles.clearChange();

@@ -2,6 +2,7 @@ package io.epochstore.server.host;
 
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.metrics.NodeMetrics;
@@ -14,4 +15,5 @@ public record HostContext(
         HandoffTransport transport,
         RoutingTable routingTable,
         NodeMetrics metrics,
-        Scheduler scheduler) {}
+        Scheduler scheduler,
+        Clock clock) {}

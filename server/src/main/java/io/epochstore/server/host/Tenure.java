@@ -2,6 +2,7 @@ package io.epochstore.server.host;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.runtime.Clock;
 import java.util.Optional;
 
 /** One container instance on this node, with its measured load. Thread-safe. */
@@ -14,12 +15,13 @@ final class Tenure {
 
     private final Container container;
     private final RateMeter loadMeter;
-    private final RateMeter appendMeter = new RateMeter(0);
+    private final RateMeter appendMeter;
 
     /** Starts from the previous owner's load, so that a container does not appear idle after a move. */
-    Tenure(Container container, long initialLoadBytesPerSecond) {
+    Tenure(Container container, long initialLoadBytesPerSecond, Clock clock) {
         this.container = container;
-        this.loadMeter = new RateMeter(initialLoadBytesPerSecond);
+        this.loadMeter = new RateMeter(initialLoadBytesPerSecond, clock);
+        this.appendMeter = new RateMeter(0, clock);
     }
 
     Container getContainer() {

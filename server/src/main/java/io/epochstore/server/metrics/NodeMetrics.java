@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import io.epochstore.core.api.ContainerStatus.TakeoverCost;
 import io.epochstore.protocol.v1.ErrorReason;
-import io.micrometer.core.instrument.Clock;
+import io.epochstore.runtime.Clock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -17,8 +17,9 @@ import java.util.concurrent.TimeUnit;
 
 /** The latencies and errors of a node's requests and takeovers. Thread-safe. */
 public final class NodeMetrics {
+    private final Clock clock;
     private final Timer appends;
-    private final TimeWindowMax recentMaxAppend = new TimeWindowMax(Clock.SYSTEM, 1_000, 3);
+    private final TimeWindowMax recentMaxAppend;
     private final Timer reads;
     private final Timer plannedTakeovers;
     private final Timer unplannedTakeovers;
@@ -34,7 +35,9 @@ public final class NodeMetrics {
     }
 
     /** Registers every series at 0, because Prometheus computes no increase from the first sample of a series. */
-    public NodeMetrics(MeterRegistry registry) {
+    public NodeMetrics(MeterRegistry registry, Clock clock) {
+        this.clock = clock;
+        recentMaxAppend = new TimeWindowMax(registry.config().clock(), 1_000, 3);
         appends = Meters.buildTimer(
                         "epochstore.append.duration", "From the arrival of a batch of appends to its results")
                 .register(registry);
@@ -57,9 +60,14 @@ public final class NodeMetrics {
                         .register(registry));
     }
 
+    /** Returns the {@code startNanos} of a request that starts now. */
+    public long getNanoTime() {
+        return clock.nanoTime();
+    }
+
     /** Records the appends of one request to one container, which arrived at {@code startNanos}. */
     public void recordAppendBatch(long startNanos) {
-        long latencyNanos = System.nanoTime() - startNanos;
+        long latencyNanos = clock.nanoTime() - startNanos;
         appends.record(latencyNanos, TimeUnit.NANOSECONDS);
         recentMaxAppend.record((double) latencyNanos, TimeUnit.NANOSECONDS);
     }
@@ -71,7 +79,7 @@ public final class NodeMetrics {
 
     /** Records the first bytes of a range read that began at {@code startNanos}. */
     public void recordRead(long startNanos) {
-        reads.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        reads.record(clock.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
     }
 
     public void recordError(ErrorReason reason) {

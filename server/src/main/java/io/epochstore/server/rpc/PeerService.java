@@ -21,7 +21,7 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.jspecify.annotations.Nullable;
 
 /** Serves other nodes: heartbeats for those that monitor this one, and planned handoffs. Thread-safe. */
@@ -33,7 +33,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     private final AdminService admin;
     private final Coordinator coordinator;
     private final Scheduler scheduler;
-    private final Set<ResponseStream<Heartbeat>> monitors = ConcurrentHashMap.newKeySet();
+    private final Set<ResponseStream<Heartbeat>> monitors = new CopyOnWriteArraySet<>();
 
     /** Guarded by this. */
     private @Nullable Heartbeat latestHeartbeat;

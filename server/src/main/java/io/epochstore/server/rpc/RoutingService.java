@@ -13,7 +13,7 @@ import io.epochstore.server.host.RoutingTable;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.stub.StreamObserver;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,7 +26,7 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
     private final List<ReportListener> reportListeners = new CopyOnWriteArrayList<>();
 
     /** What each client has received. Guarded by this. */
-    private final Map<ResponseStream<RoutingUpdate>, Progress> watches = new HashMap<>();
+    private final Map<ResponseStream<RoutingUpdate>, Progress> watches = new LinkedHashMap<>();
 
     /** Guarded by this. Replaced only by a different list, so that most comparisons end at its identity. */
     private List<String> nodeAddresses = List.of();

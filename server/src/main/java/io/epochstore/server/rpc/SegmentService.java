@@ -31,7 +31,6 @@ import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SetRetentionRequest;
 import io.epochstore.protocol.v1.TruncateSegmentRequest;
 import io.epochstore.runtime.Scheduler;
-import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.rpc.append.AppendMethod;
 import io.epochstore.server.rpc.append.OpenWriterCall;
@@ -49,6 +48,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** The data API. Containers validate the arguments; this class checks the limits that only the protocol has. */
@@ -66,12 +66,11 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
             MemoryPool memoryPool,
             MemoryBudget appendBudget,
             ByteBufAllocator allocator,
-            EventLoopPool eventLoops,
+            Executor flushExecutor,
             Scheduler scheduler) {
         this.router = router;
         this.payloadMethods = ImmutableList.<ServerMethodDefinition<?, ?>>builder()
-                .add(AppendMethod.createDefinition(
-                        router, appendBudget, allocator, eventLoops::executeAfterCurrentTask))
+                .add(AppendMethod.createDefinition(router, appendBudget, allocator, flushExecutor))
                 .addAll(ReadMethods.createDefinitions(router, memoryPool, scheduler))
                 .build();
     }

@@ -10,6 +10,7 @@ import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
 import java.io.IOException;
@@ -74,7 +75,8 @@ class CoordinatorTest {
     void failedSyncIsReported() throws Exception {
         try (CuratorFramework curator = CuratorFrameworkFactory.newClient(
                 zooKeeper.getAddress().toString(), 6_000, 100, new RetryNTimes(0, 0))) {
-            var znodes = new ClusterZnodes(curator, "cluster", createMember(0), () -> {});
+            var znodes =
+                    new ClusterZnodes(new CuratorSession(curator), new Random(1), "cluster", createMember(0), () -> {});
             curator.start();
             curator.blockUntilConnected();
             znodes.syncWithLeader();
@@ -87,7 +89,11 @@ class CoordinatorTest {
 
     private Coordinator startCoordinator(int containerCount, RetentionPause storedPause) {
         var coordinator = new Coordinator(
-                zooKeeper.getAddress().toString(), ZooKeeperSecurity.NONE, "cluster", containerCount, createMember(0));
+                new CuratorSession(zooKeeper.getAddress().toString(), ZooKeeperSecurity.NONE),
+                SystemEnvironment.create(),
+                "cluster",
+                containerCount,
+                createMember(0));
         coordinator.start(storedPause);
         coordinator.setRegistrationsWatched(true);
         assertThat(coordinator.awaitView(ClusterView::hasRegistrations, Duration.ofMinutes(1)))

@@ -102,7 +102,7 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
         // The callbacks live until the commit, so they must not reference the batch and its payloads.
         int containerId = batch.getContainerId();
         ImmutableLongArray requestIds = batch.getRequestIds();
-        long startNanos = System.nanoTime();
+        long startNanos = router.getMetrics().getNanoTime();
         router.dispatchRequest(
                 containerId,
                 batch::appendTo,

@@ -78,7 +78,7 @@ final class RangeReadCall {
             throw new RequestException(
                     ErrorReason.OVERLOADED, "the node already serves " + MAX_CONCURRENT_READS + " range reads");
         }
-        long startNanos = System.nanoTime();
+        long startNanos = router.getMetrics().getNanoTime();
         try (RangeRead read = scheduler.await(container.openRead(request.getSegmentId(), nextOffset, maxLength))) {
             if (nextOffset == read.getEndOffset()) {
                 sendResponse(List.of(), read.getEndOffset());

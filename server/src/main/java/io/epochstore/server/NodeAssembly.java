@@ -1,0 +1,188 @@
+package io.epochstore.server;
+
+import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.core.container.ContainerRuntime;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.RetentionPause;
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.eventloop.EventLoopPool;
+import io.epochstore.server.assignment.ClusterOperations;
+import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.assignment.CoordinationException;
+import io.epochstore.server.assignment.Coordinator;
+import io.epochstore.server.assignment.RetentionPauseReplicator;
+import io.epochstore.server.controller.ClusterAgent;
+import io.epochstore.server.host.ContainerHost;
+import io.epochstore.server.host.HostContext;
+import io.epochstore.server.host.RoutingTable;
+import io.epochstore.server.metrics.NodeMetrics;
+import io.epochstore.server.monitoring.MonitoredNode;
+import io.epochstore.server.rpc.AdminService;
+import io.epochstore.server.rpc.PeerClient;
+import io.epochstore.server.rpc.PeerService;
+import io.epochstore.server.rpc.RoutingService;
+import io.epochstore.server.rpc.SegmentService;
+import io.epochstore.server.rpc.call.RequestRouter;
+import io.epochstore.server.storehealth.StoreMonitor;
+import io.grpc.BindableService;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBufAllocator;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The components of one node, wired together on a {@link NodePlatform}. It opens no socket and no thread. Thread-safe. */
+public final class NodeAssembly {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeAssembly.class);
+    private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(2);
+
+    private final String clusterId;
+    private final StoreMonitor storeMonitor;
+    private final PeerClient peerClient;
+    private final AdminService adminService;
+    private final HostContext context;
+    private final ContainerHost host;
+    private final ClusterAgent agent;
+    private final RetentionPauseReplicator retentionPause;
+    private final List<BindableService> services;
+
+    /** Creates a stopped node, which reports {@code statusUrl} as the address of its status page. */
+    public NodeAssembly(
+            Member self, String statusUrl, ClusterRecord cluster, ContainerConfig config, NodePlatform platform) {
+        this.clusterId = cluster.clusterId().toString();
+        Environment environment = platform.environment();
+        Scheduler scheduler = environment.scheduler();
+        ByteBufAllocator allocator = platform.allocator();
+        MeterRegistry registry = platform.registry();
+        this.storeMonitor = new StoreMonitor(platform.buckets(), scheduler, registry);
+        var containers = new ContainerRuntime(
+                environment, storeMonitor.getStore(), allocator, cluster, self.getNodeId(), config);
+        var coordinator = new Coordinator(platform.zooKeeper(), environment, clusterId, cluster.containerCount(), self);
+        this.retentionPause =
+                new RetentionPauseReplicator(coordinator, storeMonitor.getStore(), cluster.clusterId(), environment);
+        this.peerClient = new PeerClient(platform.peerChannels(), clusterId);
+        var routingTable = new RoutingTable();
+        this.context = new HostContext(
+                self,
+                containers,
+                coordinator,
+                peerClient,
+                routingTable,
+                new NodeMetrics(registry, environment.clock()),
+                scheduler,
+                environment.clock());
+        this.host = new ContainerHost(context);
+
+        var router = new RequestRouter(host, routingTable);
+        this.adminService = new AdminService(clusterId, statusUrl, context, host, storeMonitor, router, retentionPause);
+        var peerService = new PeerService(host, adminService, coordinator, scheduler);
+        var routingService = new RoutingService(clusterId, coordinator, routingTable);
+        this.services = List.of(
+                new SegmentService(
+                        router,
+                        containers.getMemoryPool(),
+                        containers.getAppendBudget(),
+                        allocator,
+                        platform.flushExecutor(),
+                        scheduler),
+                adminService,
+                routingService,
+                peerService);
+        this.agent = new ClusterAgent(
+                self,
+                coordinator,
+                peerClient,
+                new HeartbeatPublisher(self, storeMonitor, host, peerService, routingService),
+                platform.agentEnvironment());
+        routingTable.addListener(routingService::publishUpdate);
+        host.addStateListener(agent::requestHeartbeat);
+    }
+
+    public List<BindableService> getServices() {
+        return services;
+    }
+
+    public Coordinator getCoordinator() {
+        return context.coordinator();
+    }
+
+    /** Blocks until {@code warmUp} has completed, and then joins the cluster in the background. */
+    public void joinCluster(CompletableFuture<?> warmUp) {
+        RetentionPause storedPause = retentionPause.readStoredSetting();
+        context.scheduler().await(warmUp);
+        agent.start();
+        context.coordinator().start(storedPause);
+    }
+
+    /** Blocks until the controller has admitted this node, and returns false if {@code timeout} elapses first. */
+    public boolean awaitAdmission(Duration timeout) {
+        return context.coordinator().awaitView(this::isAccepting, timeout).isPresent();
+    }
+
+    /** Hands off this node's containers, and seals those that no other node can take. Blocks. */
+    public void drainContainers() {
+        try {
+            new ClusterOperations(context.coordinator())
+                    .drainMember(context.self().getIncarnation());
+        } catch (CoordinationException failure) {
+            LOG.warn("Stopping without a complete drain: {}", failure.getMessage());
+        }
+        context.scheduler().awaitCompletion(host.sealContainers(), SEAL_TIMEOUT);
+    }
+
+    /** Stops without a handoff. The caller then closes the listeners, and last the coordinator. Blocks. */
+    public void stopServing() {
+        agent.close();
+        retentionPause.close();
+        host.close();
+    }
+
+    MonitoredNode createMonitoredNode(EventLoopPool eventLoops) {
+        return new MonitoredNode(
+                clusterId,
+                context,
+                host,
+                storeMonitor,
+                eventLoops,
+                () -> isAccepting(context.coordinator().getView()),
+                member -> member.equals(context.self())
+                        ? CompletableFuture.completedFuture(adminService.createNodeReport())
+                        : peerClient.requestReport(member));
+    }
+
+    boolean isAccepting(ClusterView view) {
+        return view.getLiveMembers().stream()
+                .anyMatch(entry -> entry.getMember().equals(context.self()) && !entry.getDraining());
+    }
+
+    /** Sends the node's heartbeats to its monitors and to its clients. */
+    private record HeartbeatPublisher(
+            Member self, StoreMonitor store, ContainerHost host, PeerService peers, RoutingService routing)
+            implements ClusterAgent.LocalMember {
+        @Override
+        public boolean onTick(boolean peerSuspectsStore) {
+            StoreHealth previous = store.getHealth();
+            store.onTick(peerSuspectsStore);
+            return store.getHealth() != previous;
+        }
+
+        @Override
+        public Heartbeat publishHeartbeat() {
+            Heartbeat heartbeat = Heartbeat.newBuilder()
+                    .setIncarnation(self.getIncarnation())
+                    .setStoreHealth(store.getHealth())
+                    .setMaxAppendLatencyMillis(host.getMetrics().getRecentMaxAppendMillis())
+                    .addAllContainers(host.sampleContainers())
+                    .build();
+            peers.publishHeartbeat(heartbeat);
+            routing.publishUpdate();
+            return heartbeat;
+        }
+    }
+}

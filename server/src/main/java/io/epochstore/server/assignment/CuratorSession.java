@@ -1,0 +1,115 @@
+package io.epochstore.server.assignment;
+
+import com.google.protobuf.ByteString;
+import io.epochstore.server.security.ZooKeeperSecurity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.api.transaction.CuratorOp;
+import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A session with a real ensemble, in which all data is stored compressed. */
+public final class CuratorSession implements ZooKeeperSession {
+    public static final int SESSION_TIMEOUT_MILLIS = 6_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(CuratorSession.class);
+    private static final int CONNECTION_TIMEOUT_MILLIS = 1_000;
+
+    private final CuratorFramework curator;
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("coordinator").daemon().factory());
+
+    public CuratorSession(String connectString, ZooKeeperSecurity security) {
+        this(security.createCuratorBuilder()
+                .connectString(connectString)
+                // The addresses in the ensemble's own configuration may be unreachable from this node.
+                .ensembleTracker(false)
+                .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)
+                .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)
+                .retryPolicy(new RetryNTimes(0, 0))
+                .build());
+    }
+
+    CuratorSession(CuratorFramework curator) {
+        this.curator = curator;
+        curator.getConnectionStateListenable().addListener((_, state) -> LOG.info("ZooKeeper connection is {}", state));
+    }
+
+    @Override
+    public void start() {
+        curator.start();
+    }
+
+    @Override
+    public void addConnectionListener(Runnable listener) {
+        curator.getConnectionStateListenable().addListener((_, _) -> listener.run());
+    }
+
+    @Override
+    public boolean isConnected() {
+        return curator.getZookeeperClient().isConnected();
+    }
+
+    @Override
+    public Executor getRequestExecutor() {
+        return executor;
+    }
+
+    @Override
+    public boolean exists(String path, @Nullable Watcher watcher) throws Exception {
+        var request = curator.checkExists();
+        return (watcher == null ? request : request.usingWatcher(watcher)).forPath(path) != null;
+    }
+
+    @Override
+    public Znode getData(String path, @Nullable Watcher watcher) throws Exception {
+        var stat = new Stat();
+        var request = curator.getData().decompressed().storingStatIn(stat);
+        byte[] data = (watcher == null ? request : request.usingWatcher(watcher)).forPath(path);
+        return new Znode(ByteString.copyFrom(data), stat.getVersion());
+    }
+
+    @Override
+    public List<String> getChildren(String path, Watcher watcher) throws Exception {
+        return curator.getChildren().usingWatcher(watcher).forPath(path);
+    }
+
+    @Override
+    public void create(String path, CreateMode mode, ByteString data) throws Exception {
+        curator.create().compressed().creatingParentsIfNeeded().withMode(mode).forPath(path, data.toByteArray());
+    }
+
+    @Override
+    public void setData(List<Update> updates) throws Exception {
+        List<CuratorOp> operations = new ArrayList<>();
+        for (Update update : updates) {
+            operations.add(curator.transactionOp()
+                    .setData()
+                    .compressed()
+                    .withVersion(update.expectedVersion())
+                    .forPath(update.path(), update.data().toByteArray()));
+        }
+        curator.transaction().forOperations(operations);
+    }
+
+    @Override
+    public void sync(String path) throws Exception {
+        // Curator's sync runs in the background and drops its failure, after which the next read could be stale.
+        curator.getZookeeperClient().getZooKeeper().sync(path);
+    }
+
+    @Override
+    public void close() {
+        executor.shutdown();
+        curator.close();
+    }
+}

@@ -1,0 +1,54 @@
+package io.epochstore.server.assignment;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to ZooKeeper, which reconnects and replaces an expired session. Thread-safe. Each request blocks, makes
+ * one attempt, and throws ZooKeeper's {@link KeeperException}.
+ */
+public interface ZooKeeperSession extends AutoCloseable {
+    /** The expected version of an unconditional {@link Update}. */
+    int ANY_VERSION = -1;
+
+    /** The content of a znode. */
+    record Znode(ByteString data, int version) {}
+
+    /** One write of a transaction. */
+    record Update(String path, ByteString data, int expectedVersion) {}
+
+    /** Connects in the background. */
+    void start();
+
+    /** Runs {@code listener}, which must not block, each time that a connection is established or lost. */
+    void addConnectionListener(Runnable listener);
+
+    boolean isConnected();
+
+    /** Returns the executor for tasks that make requests. It runs one task at a time, in submission order. */
+    Executor getRequestExecutor();
+
+    boolean exists(String path, @Nullable Watcher watcher) throws Exception;
+
+    Znode getData(String path, @Nullable Watcher watcher) throws Exception;
+
+    List<String> getChildren(String path, Watcher watcher) throws Exception;
+
+    /** Creates a znode and its missing parents. */
+    void create(String path, CreateMode mode, ByteString data) throws Exception;
+
+    /** Applies all of {@code updates} or none. */
+    void setData(List<Update> updates) throws Exception;
+
+    /** Makes later reads reflect every earlier write. */
+    void sync(String path) throws Exception;
+
+    /** Ends the session and shuts down the request executor. */
+    @Override
+    void close();
+}

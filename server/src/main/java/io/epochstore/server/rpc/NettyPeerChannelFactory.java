@@ -1,0 +1,58 @@
+package io.epochstore.server.rpc;
+
+import com.google.common.net.HostAndPort;
+import io.epochstore.runtime.eventloop.EventLoopPool;
+import io.epochstore.server.security.ListenerSecurity;
+import io.grpc.Attributes;
+import io.grpc.ChannelCredentials;
+import io.grpc.Deadline;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.NettyChannelBuilder;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** Opens TCP channels on the node's event loops. */
+public final class NettyPeerChannelFactory implements PeerChannelFactory {
+    private final EventLoopPool eventLoops;
+    private final InetAddress bindAddress;
+    private final ChannelCredentials credentials;
+
+    /** Creates a factory whose connections originate from {@code bindAddress}, which may be the wildcard address. */
+    public NettyPeerChannelFactory(EventLoopPool eventLoops, InetAddress bindAddress, ListenerSecurity security) {
+        this.eventLoops = eventLoops;
+        this.bindAddress = bindAddress;
+        this.credentials = security.getIdentity()
+                .map(identity -> TlsChannelCredentials.newBuilder()
+                        .keyManager(identity.getKeys().getKeyManagers())
+                        .trustManager(identity.getAuthorities().getTrustManagers())
+                        .build())
+                .orElseGet(InsecureChannelCredentials::create);
+    }
+
+    @Override
+    public ManagedChannel openChannel(String address) {
+        HostAndPort target = HostAndPort.fromString(address);
+        return NettyChannelBuilder.forAddress(target.getHost(), target.getPort(), credentials)
+                .directExecutor()
+                .disableRetry()
+                .flowControlWindow(NettyChannelBuilder.DEFAULT_FLOW_CONTROL_WINDOW) // A fixed window needs no pings.
+                .localSocketPicker(new NettyChannelBuilder.LocalSocketPicker() {
+                    @Override
+                    public @Nullable SocketAddress createSocketAddress(SocketAddress remote, Attributes attributes) {
+                        return bindAddress.isAnyLocalAddress() ? null : new InetSocketAddress(bindAddress, 0);
+                    }
+                })
+                .eventLoopGroup(eventLoops)
+                .channelFactory(EventLoopPool::createSocketChannel, InetSocketAddress.class)
+                .build();
+    }
+
+    @Override
+    public Deadline.Ticker getTicker() {
+        return Deadline.getSystemTicker();
+    }
+}
