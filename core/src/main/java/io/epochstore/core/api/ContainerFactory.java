@@ -1,5 +1,6 @@
 package io.epochstore.core.api;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Creates the containers of one node, which share its memory budgets, block cache and allocator. Thread-safe. */
@@ -9,6 +10,12 @@ public interface ContainerFactory {
 
     /** Returns whether the store has an epoch of the container after {@code epoch}. Makes one attempt. */
     CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch);
+
+    /**
+     * Returns the claim of {@code epoch}, or empty if the store has none. Makes one attempt. The epoch after a fenced
+     * owner's identifies who fenced it, once that contender has finished its takeover.
+     */
+    CompletableFuture<Optional<EpochClaim>> readClaim(int containerId, long epoch);
 
     /**
      * Returns the budget for payloads between their arrival and their checkpoint. To slow writers, stop reading from

@@ -1,12 +1,36 @@
 package io.epochstore.core.api;
 
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Where a takeover starts to search. A wrong hint costs requests, never safety.
+ * Where a takeover starts to search. Without an attempt id, a wrong hint costs requests, never safety.
+ *
+ * <p>With one, the hint is also <em>evidence</em>: an owner reported it after the store had confirmed its claim and all
+ * slots below the offsets. A takeover fails if the store contradicts it.
  *
  * @param epoch the latest known epoch, or 0 if none is known
- * @param journalOffset the first journal slot of that epoch that was free
- * @param logOffset the first log slot of that epoch that was free
+ * @param journalOffset the first journal slot of that epoch that was not committed
+ * @param logOffset the first log slot of that epoch that was not committed
+ * @param attemptId the attempt id in that epoch's record
  */
-public record TakeoverHint(long epoch, long journalOffset, long logOffset) {
+public record TakeoverHint(
+        long epoch,
+        long journalOffset,
+        long logOffset,
+        @Nullable UUID attemptId) {
     public static final TakeoverHint NONE = new TakeoverHint(0, 0, 0);
+
+    /** Creates a hint that is not evidence. */
+    public TakeoverHint(long epoch, long journalOffset, long logOffset) {
+        this(epoch, journalOffset, logOffset, null);
+    }
+
+    public boolean isEvidence() {
+        return attemptId != null;
+    }
+
+    public TakeoverHint withoutEvidence() {
+        return new TakeoverHint(epoch, journalOffset, logOffset);
+    }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
+import io.epochstore.core.api.EpochClaim;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.MemoryPool.Priority;
@@ -15,10 +16,12 @@ import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.read.ReadAheadThrottle;
 import io.epochstore.core.read.ReadResources;
 import io.epochstore.core.table.BlockCache;
+import io.epochstore.core.takeover.EpochRecord;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The entry point of the module: owns a node's budgets and block cache, and creates its containers. */
@@ -82,6 +85,14 @@ public final class ContainerRuntime implements ContainerFactory {
     public CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch) {
         var store = new ContainerStore(node.store(), node.clusterId(), containerId);
         return node.environment().scheduler().fork("probe-epoch", () -> store.isSuperseded(epoch));
+    }
+
+    @Override
+    public CompletableFuture<Optional<EpochClaim>> readClaim(int containerId, long epoch) {
+        var store = new ContainerStore(node.store(), node.clusterId(), containerId);
+        return node.environment()
+                .scheduler()
+                .fork("read-claim", () -> EpochRecord.read(store, epoch).map(EpochRecord::getClaim));
     }
 
     /** Returns the pool, to which the node adds the budgets of its network buffers. */

@@ -25,6 +25,7 @@ import io.epochstore.core.tail.TailRegistry;
 import io.epochstore.core.takeover.RecoveredState;
 import io.epochstore.objectstore.ObjectStoreException;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,6 +33,7 @@ import java.util.function.Function;
 /** Connects the parts that serve one claimed epoch. Confined to the container's executor, except where stated. */
 final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final EpochContext context;
+    private final UUID attemptId;
     private final AppendMemory appendMemory;
     private final ReadAheadThrottle readAheadThrottle;
     private final LoadCounters load;
@@ -57,6 +59,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         MemoryAccount account = instance.account();
         ContainerConfig config = node.config();
         this.context = context;
+        attemptId = scope.getAttemptId();
         load = instance.load();
         appendMemory = node.appendMemory();
         readAheadThrottle = node.reads().throttle();
@@ -131,7 +134,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     /** Returns the first journal and log slots that are not known to be committed. Thread-safe. */
     TakeoverHint getPosition() {
         return new TakeoverHint(
-                context.epoch(), versions.getCurrent().journal().offset() + 1, log.getCommittedOffset());
+                context.epoch(), versions.getCurrent().journal().offset() + 1, log.getCommittedOffset(), attemptId);
     }
 
     /** Returns the backlog from memory. Thread-safe. */

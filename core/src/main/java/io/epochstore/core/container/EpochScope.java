@@ -60,6 +60,11 @@ final class EpochScope {
         return store;
     }
 
+    /** Returns the attempt id of the successful {@link #claim}. */
+    UUID getAttemptId() {
+        return takeover.getAttemptId();
+    }
+
     TableStore getTableStore() {
         return tableStore;
     }

@@ -1,7 +1,7 @@
 package io.epochstore.core.layout;
 
 /** A stored object is damaged, or is absent although committed state references it. */
-public final class CorruptObjectException extends RuntimeException {
+public sealed class CorruptObjectException extends RuntimeException permits BucketBehindException {
     private static final long serialVersionUID = 1;
 
     private final String key;
@@ -16,7 +16,7 @@ public final class CorruptObjectException extends RuntimeException {
         this(key.format(), detail, false);
     }
 
-    private CorruptObjectException(String key, String detail, boolean missing) {
+    CorruptObjectException(String key, String detail, boolean missing) {
         super("object " + key + " is " + (missing ? "missing" : "corrupt") + ": " + detail);
         this.key = key;
         this.detail = detail;

@@ -1,5 +1,6 @@
 package io.epochstore.core.takeover;
 
+import io.epochstore.core.api.EpochClaim;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.BinaryReader;
 import io.epochstore.core.layout.BinaryWriter;
@@ -38,6 +39,10 @@ public record EpochRecord(
 
     public EpochKey getKey() {
         return new EpochKey(snapshot.containerId(), snapshot.epoch());
+    }
+
+    public EpochClaim getClaim() {
+        return new EpochClaim(snapshot.epoch(), attemptId, ownerId);
     }
 
     /**

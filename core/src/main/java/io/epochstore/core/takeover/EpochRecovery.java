@@ -18,6 +18,7 @@ import io.epochstore.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -30,6 +31,7 @@ final class EpochRecovery {
 
     private final ContainerStore store;
     private final Scheduler scheduler;
+    private final UUID attemptId;
     private final JournalState firstSnapshot;
     private final SlotScanner<JournalRecord> journal;
     private final SlotScanner<StoredLogHeader> log;
@@ -39,6 +41,7 @@ final class EpochRecovery {
     EpochRecovery(ContainerStore store, Scheduler scheduler, EpochRecord epochRecord) {
         this.store = store;
         this.scheduler = scheduler;
+        attemptId = epochRecord.attemptId();
         firstSnapshot = epochRecord.snapshot();
         long epoch = firstSnapshot.epoch();
         journal = new SlotScanner<>(new SlotSequence.Journal(store, epoch), scheduler, JournalState.FIRST_SLOT);
@@ -47,6 +50,17 @@ final class EpochRecovery {
 
     long getEpoch() {
         return firstSnapshot.epoch();
+    }
+
+    /** Returns whether {@code hint} is evidence of this epoch's claim, and if so requires its slots from now on. */
+    boolean tryApplyEvidence(TakeoverHint hint) {
+        if (hint.epoch() != getEpoch() || !attemptId.equals(hint.attemptId())) {
+            return false;
+        }
+        // Nothing depends on the last journal record, so its loss need not stop the container.
+        journal.requireEndAtLeast(hint.journalOffset() - 1);
+        log.requireEndAtLeast(hint.logOffset());
+        return true;
     }
 
     /**
@@ -93,8 +107,8 @@ final class EpochRecovery {
     SealedEpoch seal(TakeoverHint hint, boolean sealsObserved) {
         CompletableFuture<?> logScan = CompletableFuture.allOf();
         if (!sealsObserved) {
+            JournalState unsealedState = scanJournalAndReportedLogEnd(hint);
             // The log scan overlaps the journal seal. It only caches content, so its log start may be stale.
-            JournalState unsealedState = scanJournal(hint);
             logScan = scheduler.forkAction("log-scan", () -> scanLog(unsealedState, hint));
         }
         var sealer = new SlotSealer(store, scheduler);
@@ -108,6 +122,18 @@ final class EpochRecovery {
         }
         SealPosition logSeal = sealer.seal(log);
         return new SealedEpoch(buildState(state), journalSeal, logSeal);
+    }
+
+    /** Fails for a bucket that is behind before any seal takes a slot that a complete copy would fill. */
+    private JournalState scanJournalAndReportedLogEnd(TakeoverHint hint) {
+        CompletableFuture<?> logEnd = scheduler.forkAction("log-end-read", log::readReportedEnd);
+        JournalState state = scanJournal(hint);
+        scheduler.await(logEnd);
+        log.advanceStart(state.logStart());
+        // The owner may also have collected that slot since the journal was read, which a full read distinguishes.
+        return log.reachesReportedEnd()
+                ? state
+                : tryReadCommitted(hint).map(RecoveredState::journal).orElse(state);
     }
 
     /** Offsets from another epoch would only misdirect the search. */

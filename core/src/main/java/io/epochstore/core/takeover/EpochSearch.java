@@ -1,6 +1,8 @@
 package io.epochstore.core.takeover;
 
+import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.BucketBehindException;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
@@ -15,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Finds a container's latest epoch without listing. Epoch records are dense and permanent. All methods block. */
@@ -34,21 +37,24 @@ final class EpochSearch {
 
     /**
      * Returns an epoch that was the latest at some time during the call, or empty if there was none. A correct {@code
-     * hintEpoch} takes one round.
+     * hint} takes one round.
+     *
+     * @throws BucketBehindException if the store lacks the claim of which {@code hint} is evidence
      */
-    Optional<EpochRecord> findLatest(long hintEpoch) {
+    Optional<EpochRecord> findLatest(TakeoverHint hint) {
         long knownEpoch = 0;
-        if (isPlausible(hintEpoch)) {
-            Candidate hinted = readCandidate(hintEpoch);
+        if (isPlausible(hint.epoch())) {
+            Candidate hinted = readCandidate(hint.epoch(), () -> readHinted(hint));
             if (hinted.epochRecord().isPresent()) {
                 if (hinted.latest()) {
                     return hinted.epochRecord();
                 }
-                knownEpoch = hintEpoch;
+                knownEpoch = hint.epoch();
             }
         }
         long epoch = searchAbove(knownEpoch);
-        Optional<EpochRecord> found = readCandidate(epoch).epochRecord();
+        Optional<EpochRecord> found =
+                readCandidate(epoch, () -> EpochRecord.read(store, epoch)).epochRecord();
         if (found.isEmpty() && epoch >= Format.FIRST_EPOCH) {
             throw CorruptObjectException.forMissingObject(getKey(epoch), "an earlier read found it present");
         }
@@ -76,9 +82,27 @@ final class EpochSearch {
         return firstPresent < 0;
     }
 
-    /** Returns the record of {@code hintEpoch}, if there is one, without checking that it is the latest. */
-    Optional<EpochRecord> readHinted(long hintEpoch) {
-        return isPlausible(hintEpoch) ? EpochRecord.read(store, hintEpoch) : Optional.empty();
+    /**
+     * Returns the record of the hinted epoch, if there is one, without checking that it is the latest.
+     *
+     * @throws BucketBehindException if the store lacks the claim of which {@code hint} is evidence
+     */
+    Optional<EpochRecord> readHinted(TakeoverHint hint) {
+        if (!isPlausible(hint.epoch())) {
+            return Optional.empty();
+        }
+        Optional<EpochRecord> stored = EpochRecord.read(store, hint.epoch());
+        if (hint.isEvidence()
+                && stored.filter(found -> found.attemptId().equals(hint.attemptId()))
+                        .isEmpty()) {
+            throw new BucketBehindException(
+                    getKey(hint.epoch()),
+                    "an owner reported its claim with attempt id " + hint.attemptId()
+                            + stored.map(found ->
+                                            ", but the stored one is " + found.attemptId() + " of " + found.ownerId())
+                                    .orElse(""));
+        }
+        return stored;
     }
 
     private static boolean isPlausible(long hintEpoch) {
@@ -87,9 +111,9 @@ final class EpochSearch {
 
     private record Candidate(Optional<EpochRecord> epochRecord, boolean latest) {}
 
-    private Candidate readCandidate(long epoch) {
+    private Candidate readCandidate(long epoch, Supplier<Optional<EpochRecord>> readRecord) {
         CompletableFuture<Boolean> latest = scheduler.fork("epoch-confirm", () -> isLatest(epoch));
-        return new Candidate(EpochRecord.read(store, epoch), scheduler.await(latest));
+        return new Candidate(readRecord.get(), scheduler.await(latest));
     }
 
     private long searchAbove(long knownEpoch) {

@@ -1,5 +1,6 @@
 package io.epochstore.core.takeover;
 
+import io.epochstore.core.layout.BucketBehindException;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Slot;
 import io.epochstore.runtime.Parallel;
@@ -35,6 +36,9 @@ final class SlotScanner<T> {
     /** Some slot's header states that every slot below this offset is committed. */
     private long provenOffset;
 
+    /** The owner reported, outside the store, that every slot below this offset is committed. */
+    private long reportedOffset;
+
     SlotScanner(SlotSequence<T> sequence, Scheduler scheduler, long startOffset) {
         this.sequence = sequence;
         this.scheduler = scheduler;
@@ -43,6 +47,20 @@ final class SlotScanner<T> {
 
     SlotSequence<T> getSequence() {
         return sequence;
+    }
+
+    /** Makes {@link #getEndOffset} fail below {@code offset}, which the owner reported as its committed offset. */
+    void requireEndAtLeast(long offset) {
+        reportedOffset = Math.max(reportedOffset, offset);
+    }
+
+    /** Reads the last slot that the owner reported as committed, if any. */
+    void readReportedEnd() {
+        readSlots(LongStream.of(reportedOffset - 1).filter(offset -> offset >= getTailOffset()));
+    }
+
+    boolean reachesReportedEnd() {
+        return getTailOffset() >= reportedOffset;
     }
 
     /**
@@ -117,6 +135,11 @@ final class SlotScanner<T> {
             throw CorruptObjectException.forMissingObject(
                     sequence.getKey(endOffset),
                     "a later slot proves that all slots below " + provenOffset + " were committed");
+        }
+        if (endOffset < reportedOffset) {
+            throw new BucketBehindException(
+                    sequence.getKey(endOffset),
+                    "the owner reported that all slots below " + reportedOffset + " were committed");
         }
         return endOffset;
     }

@@ -1,7 +1,10 @@
 package io.epochstore.core.takeover;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.BucketBehindException;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Envelope;
@@ -44,6 +47,7 @@ public final class Takeover {
     private final Scheduler scheduler;
     private final EpochSearch epochs;
     private @Nullable EpochRecovery prefetched;
+    private @Nullable UUID confirmedAttemptId;
     private Duration sealDuration = Duration.ZERO;
     private Duration claimDuration = Duration.ZERO;
 
@@ -77,12 +81,14 @@ public final class Takeover {
      *
      * @throws FencedException if another contender claimed that epoch
      * @throws CorruptObjectException if a needed object is damaged or lost
+     * @throws BucketBehindException if the store contradicts the evidence in {@code hint}; nothing is sealed then
      * @throws IncompatibleStoreException if the latest epoch has an unsupported format version; nothing is sealed then
      */
     public RecoveredState claim(String ownerId, TakeoverHint hint) {
         EpochRecovery recovery = prefetched;
         prefetched = null;
         if (recovery != null && hint.epoch() <= recovery.getEpoch()) {
+            verifyEvidence(recovery, hint);
             CompletableFuture<Boolean> latest =
                     scheduler.fork("epoch-confirm", () -> epochs.isLatest(recovery.getEpoch()));
             boolean sealsObserved = recovery.scanToSeals(hint);
@@ -90,7 +96,7 @@ public final class Takeover {
                 return claimNextEpoch(ownerId, sealEpoch(recovery, hint, sealsObserved));
             }
         }
-        return openLatestEpoch(hint.epoch())
+        return openLatestEpoch(hint)
                 .map(latest -> claimNextEpoch(ownerId, sealEpoch(latest, hint, false)))
                 .orElseGet(() -> claimFirstEpoch(ownerId));
     }
@@ -106,9 +112,12 @@ public final class Takeover {
      */
     public void prefetch(TakeoverHint position, Consumer<JournalState> onJournal) {
         if (prefetched == null || prefetched.getEpoch() != position.epoch()) {
-            prefetched = epochs.readHinted(position.epoch())
+            prefetched = epochs.readHinted(position)
                     .map(epochRecord -> new EpochRecovery(store, scheduler, epochRecord))
                     .orElse(null);
+        }
+        if (prefetched != null) {
+            verifyEvidence(prefetched, position);
         }
         if (prefetched == null || !prefetched.tryReadBelow(position, onJournal)) {
             recoverReadOnly(position).ifPresent(state -> onJournal.accept(state.journal()));
@@ -125,8 +134,12 @@ public final class Takeover {
      * @throws CorruptObjectException if a needed object is damaged or lost
      */
     public Optional<RecoveredState> recoverReadOnly(TakeoverHint hint) {
-        EpochRecovery recovery =
-                prefetched != null ? prefetched : openLatestEpoch(hint.epoch()).orElse(null);
+        EpochRecovery recovery = prefetched;
+        if (recovery == null || hint.epoch() > recovery.getEpoch()) {
+            recovery = openLatestEpoch(hint).orElse(null);
+        } else {
+            verifyEvidence(recovery, hint);
+        }
         for (int attempt = 1; recovery != null; attempt++) {
             Optional<RecoveredState> state = Optional.empty();
             try {
@@ -145,7 +158,8 @@ public final class Takeover {
                         "the container changed during each of " + attempt + " read-only recoveries");
             }
             if (superseded) {
-                recovery = openLatestEpoch(recovery.getEpoch() + 1).orElseThrow();
+                recovery = openLatestEpoch(new TakeoverHint(recovery.getEpoch() + 1, 0, 0))
+                        .orElseThrow();
             }
         }
         return Optional.empty();
@@ -161,8 +175,23 @@ public final class Takeover {
         return claimDuration;
     }
 
-    private Optional<EpochRecovery> openLatestEpoch(long hintEpoch) {
-        return epochs.findLatest(hintEpoch).map(epochRecord -> new EpochRecovery(store, scheduler, epochRecord));
+    /** Returns the attempt id of the latest successful {@link #claim}. */
+    public UUID getAttemptId() {
+        return requireNonNull(confirmedAttemptId, "no epoch has been claimed");
+    }
+
+    private Optional<EpochRecovery> openLatestEpoch(TakeoverHint hint) {
+        Optional<EpochRecovery> latest =
+                epochs.findLatest(hint).map(epochRecord -> new EpochRecovery(store, scheduler, epochRecord));
+        latest.ifPresent(recovery -> recovery.tryApplyEvidence(hint));
+        return latest;
+    }
+
+    /** Checks {@code hint} for a {@code recovery} that was opened with an earlier one. */
+    private void verifyEvidence(EpochRecovery recovery, TakeoverHint hint) {
+        if (hint.isEvidence() && !recovery.tryApplyEvidence(hint)) {
+            var _ = epochs.readHinted(hint);
+        }
     }
 
     private SealedEpoch sealEpoch(EpochRecovery recovery, TakeoverHint hint, boolean sealsObserved) {
@@ -209,6 +238,7 @@ public final class Takeover {
     private void createRecord(EpochRecord epochRecord) {
         long startNanos = environment.clock().nanoTime();
         epochRecord.create(store);
+        confirmedAttemptId = epochRecord.attemptId();
         claimDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
     }
 

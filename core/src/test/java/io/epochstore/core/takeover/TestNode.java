@@ -153,6 +153,16 @@ final class TestNode {
         return new TakeoverHint(owner.epoch, owner.journal.getState().offset() + 1, owner.log.getNextOffset());
     }
 
+    /** Returns the committed position, with the attempt id that makes it evidence. */
+    TakeoverHint getEvidence() {
+        Ownership owner = getOwnership();
+        return new TakeoverHint(
+                owner.epoch,
+                owner.journal.getState().offset() + 1,
+                owner.log.getCommittedOffset(),
+                takeover.getAttemptId());
+    }
+
     long getAcknowledgedCount() {
         return getOwnership().recoveredCount + getOwnership().log.getCommittedOffset();
     }
