@@ -37,6 +37,7 @@ public final class AccessInterceptor implements ServerInterceptor {
             ImmutableMap.<String, Permission>builder()
                     .put(RoutingServiceGrpc.getWatchRoutesMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(RoutingServiceGrpc.getReportUnusableNodeMethod().getFullMethodName(), Permission.DESCRIBE)
+                    .put(SegmentServiceGrpc.getPingMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(HealthGrpc.getWatchMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(ServerReflectionGrpc.getServerReflectionInfoMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(SegmentServiceGrpc.getGetSegmentInfoMethod().getFullMethodName(), Permission.DESCRIBE)

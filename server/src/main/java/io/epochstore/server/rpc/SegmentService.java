@@ -23,6 +23,8 @@ import io.epochstore.protocol.v1.ListSegmentsRequest;
 import io.epochstore.protocol.v1.ListSegmentsResponse;
 import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
+import io.epochstore.protocol.v1.PingRequest;
+import io.epochstore.protocol.v1.PingResponse;
 import io.epochstore.protocol.v1.RetentionLimits;
 import io.epochstore.protocol.v1.SealSegmentRequest;
 import io.epochstore.protocol.v1.SegmentDescription;
@@ -187,6 +189,11 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         } else {
             responses.onError(status.asRuntimeException());
         }
+    }
+
+    @Override
+    public void ping(PingRequest request, StreamObserver<PingResponse> responses) {
+        completeCall(responses, PingResponse.getDefaultInstance());
     }
 
     private void respondWithSegment(
