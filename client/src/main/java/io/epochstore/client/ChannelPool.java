@@ -3,7 +3,7 @@ package io.epochstore.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.annotations.VisibleForTesting;
-import com.google.common.net.HostAndPort;
+import io.epochstore.protocol.NodeAddresses;
 import io.epochstore.protocol.ProtocolLimits;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
@@ -134,8 +134,7 @@ final class ChannelPool implements AutoCloseable {
 
     @VisibleForTesting
     NettyChannelBuilder configureChannel(String nodeAddress) {
-        HostAndPort address = HostAndPort.fromString(nodeAddress);
-        return NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
+        return NettyChannelBuilder.forTarget(NodeAddresses.toTarget(nodeAddress), credentials)
                 .directExecutor()
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .proxyDetector(proxy == null ? null : createProxyDetector(proxy))

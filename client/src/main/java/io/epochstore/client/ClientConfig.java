@@ -2,12 +2,11 @@ package io.epochstore.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.protocol.NodeAddresses;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -105,20 +104,11 @@ public final class ClientConfig {
     }
 
     static void validateAddress(String address) {
-        checkArgument(isValidAddress(address), "node address '%s' is not host:port", address);
+        checkArgument(NodeAddresses.isValid(address), "node address '%s' is not host:port", address);
     }
 
     private static Duration requirePositive(String name, Duration timeout) {
         checkArgument(timeout.compareTo(Duration.ZERO) > 0, "%s %s is not positive", name, timeout);
         return timeout;
-    }
-
-    private static boolean isValidAddress(String address) {
-        try {
-            return HostAndPort.fromString(address).hasPort()
-                    && URI.create("//" + address).getHost() != null;
-        } catch (IllegalArgumentException malformed) {
-            return false;
-        }
     }
 }

@@ -18,6 +18,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProxyTest extends ScriptedClusterFixture {
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -27,17 +29,19 @@ class ProxyTest extends ScriptedClusterFixture {
         threads.shutdownNow();
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(strings = {"127.0.0.1:7400", "store_node_2:7400", "[::1]:7400"})
     @SuppressWarnings("FutureReturnValueIgnored") // Each transfer fails when the test closes its socket.
-    void connectsThroughTheProxy() throws Exception {
+    void connectsThroughTheProxy(String address) throws Exception {
         HostAndPort nodeAddress = HostAndPort.fromString(nodeA.getAddress());
         try (var proxy = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
-            ClientConfig config = createConfig().setProxy((InetSocketAddress) proxy.getLocalSocketAddress());
+            ClientConfig config =
+                    new ClientConfig(List.of(address)).setProxy((InetSocketAddress) proxy.getLocalSocketAddress());
             Future<?> connection = threads.submit(() -> reconnectClient(config));
 
             try (Socket fromClient = proxy.accept();
                     var toNode = new Socket(nodeAddress.getHost(), nodeAddress.getPort())) {
-                assertThat(readHeaderLines(fromClient)).first().isEqualTo("CONNECT " + nodeAddress + " HTTP/1.1");
+                assertThat(readHeaderLines(fromClient)).first().isEqualTo("CONNECT " + address + " HTTP/1.1");
                 fromClient.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(US_ASCII));
                 threads.submit(() -> fromClient.getInputStream().transferTo(toNode.getOutputStream()));
                 threads.submit(() -> toNode.getInputStream().transferTo(fromClient.getOutputStream()));
