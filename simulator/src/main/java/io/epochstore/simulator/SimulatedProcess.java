@@ -151,6 +151,7 @@ public final class SimulatedProcess {
             } else if (getUptime().compareTo(minUptime) < 0) {
                 simulation.schedule(minUptime.minus(getUptime()), this);
             } else {
+                simulation.setCurrentProcessName(name);
                 action.run();
             }
         }

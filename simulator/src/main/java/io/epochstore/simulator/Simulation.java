@@ -43,6 +43,7 @@ public final class Simulation {
     private long eventCount;
     private long fingerprint;
     private @Nullable Throwable defect;
+    private String currentProcessName = "";
 
     public Simulation(long seed) {
         this(seed, DEFAULT_MAX_EVENT_COUNT);
@@ -112,6 +113,15 @@ public final class Simulation {
         return fingerprint;
     }
 
+    /** Returns the name of the process whose task or action is running, or an empty string outside any process. */
+    public String getCurrentProcessName() {
+        return currentProcessName;
+    }
+
+    void setCurrentProcessName(String name) {
+        currentProcessName = name;
+    }
+
     void reportDefect(Throwable exception) {
         if (defect == null) {
             defect = exception;
@@ -128,6 +138,7 @@ public final class Simulation {
                     describeFailure("more than " + maxEventCount + " events") + describeBlockedTasks());
         }
         nowNanos = event.timeNanos();
+        currentProcessName = "";
         fingerprint = (fingerprint * 31 + event.serial()) * 31 + nowNanos;
         try {
             event.action().run();

@@ -2,6 +2,7 @@ package io.epochstore.core.simulation;
 
 import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import io.epochstore.core.simulation.SimulatedCluster.Node;
+import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;

@@ -4,6 +4,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import io.epochstore.core.simulation.SimulatedCluster.Node;
 import io.epochstore.runtime.Futures;
+import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;

@@ -24,6 +24,7 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreRequest;
@@ -75,7 +76,7 @@ final class ContainerSimulation {
                 store,
                 storeDecorator,
                 choices.drawElement(CONTAINER_COUNTS),
-                choices.drawConfig(),
+                RandomConfig.drawConfig(choices),
                 history);
         monitor = new StoreMonitor(store.getBackingStore(), history);
         run = new RunContext(simulation, scheduler, store, cluster, history, choices);

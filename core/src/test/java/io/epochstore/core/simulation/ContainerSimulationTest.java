@@ -1,5 +1,6 @@
 package io.epochstore.core.simulation;
 
+import static io.epochstore.simulator.SeedRunner.assertNoFailures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.simulation.History.Response;
@@ -62,15 +63,5 @@ class ContainerSimulationTest {
         assertThat(second.history().getEvents(Response.class))
                 .isNotEmpty()
                 .isEqualTo(first.history().getEvents(Response.class));
-    }
-
-    private static void assertNoFailures(List<AssertionError> failures) {
-        if (!failures.isEmpty()) {
-            failures.forEach(failure -> System.out.println(failure.getMessage()));
-            throw new AssertionError(
-                    failures.size() + " runs failed, first "
-                            + failures.getFirst().getMessage(),
-                    failures.getFirst());
-        }
     }
 }

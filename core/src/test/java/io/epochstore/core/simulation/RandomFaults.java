@@ -10,6 +10,7 @@ import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import io.epochstore.core.simulation.SimulatedCluster.Node;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreFault;

@@ -11,6 +11,7 @@ import io.epochstore.core.simulation.History.Delivered;
 import io.epochstore.core.simulation.History.OffsetFound;
 import io.epochstore.core.simulation.History.PositionReported;
 import io.epochstore.runtime.Futures;
+import io.epochstore.simulator.RandomChoices;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.time.Duration;

@@ -1,6 +1,7 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
 

@@ -11,6 +11,7 @@ import io.epochstore.core.simulation.History.RetentionRequested;
 import io.epochstore.core.simulation.History.RetentionSet;
 import io.epochstore.core.simulation.History.TruncateRequested;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;

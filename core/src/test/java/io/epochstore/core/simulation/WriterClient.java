@@ -17,6 +17,7 @@ import io.epochstore.core.simulation.History.OpenTokenLost;
 import io.epochstore.core.simulation.History.Payload;
 import io.epochstore.core.simulation.History.WriterExpired;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.Simulation;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;

@@ -1,0 +1,76 @@
+package io.epochstore.core.simulation;
+
+import io.epochstore.core.checkpoint.CheckpointSettings;
+import io.epochstore.core.commit.CommitPolicy;
+import io.epochstore.core.commit.CommitSettings;
+import io.epochstore.core.compaction.CompactionSettings;
+import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.core.container.MemorySettings;
+import io.epochstore.core.gc.GcSettings;
+import io.epochstore.core.read.ReadSettings;
+import io.epochstore.core.table.TableSettings;
+import io.epochstore.simulator.RandomChoices;
+import java.time.Duration;
+import java.util.List;
+
+/** The container settings of one run. */
+final class RandomConfig {
+    private RandomConfig() {}
+
+    /** Returns limits so small that a short run crosses each of them many times. */
+    static ContainerConfig drawConfig(RandomChoices choices) {
+        int targetChunkBytes = choices.drawMagnitude(500, 200_000);
+        return new ContainerConfig(
+                new MemorySettings(
+                        choices.drawMagnitude(50_000, 2_000_000),
+                        choices.drawMagnitude(20_000, 1_000_000),
+                        choices.drawMagnitude(1000, 100_000),
+                        choices.drawMagnitude(5000, 100_000),
+                        choices.drawMagnitude(1000, 500_000),
+                        choices.drawMagnitude(10_000, 4_000_000),
+                        choices.drawMagnitude(100, 100_000),
+                        choices.drawMagnitude(10_000, 10_000_000)),
+                new CommitSettings(
+                        new CommitPolicy(
+                                Duration.ofMillis(1), choices.drawDuration(1, 200), Duration.ofMillis(200), 10_000, 50),
+                        choices.drawMagnitude(100, 4000),
+                        choices.drawMagnitude(4000, 20_000),
+                        choices.drawMagnitude(4, 64),
+                        choices.drawMagnitude(10_000, 1_000_000),
+                        choices.drawMagnitude(1, 32) - 1),
+                new CheckpointSettings(
+                        choices.drawMagnitude(1000, 50_000),
+                        choices.drawMagnitude(2, 32),
+                        choices.drawDuration(200, 5000),
+                        choices.drawMagnitude(300, 10_000),
+                        choices.drawMagnitude(1, 4)),
+                new TableSettings(
+                        choices.drawMagnitude(64, 512),
+                        choices.drawMagnitude(512, 4096),
+                        choices.drawMagnitude(2, 4),
+                        choices.drawMagnitude(512, 4096),
+                        choices.drawMagnitude(2, 4)),
+                new ReadSettings(
+                        choices.drawMagnitude(1000, 16_000),
+                        choices.drawMagnitude(16_000, 100_000),
+                        choices.drawMagnitude(1, 16)),
+                new CompactionSettings(
+                        choices.drawDuration(300, 5000),
+                        targetChunkBytes,
+                        targetChunkBytes / choices.drawMagnitude(1, 8),
+                        choices.drawDuration(5000, 100_000),
+                        choices.drawDuration(1000, 30_000),
+                        choices.drawDuration(100, 5000),
+                        choices.drawDuration(1, 3000)),
+                new GcSettings(
+                        choices.drawDuration(300, 3000),
+                        choices.drawMagnitude(2, 50),
+                        Duration.ofSeconds(30),
+                        choices.drawOneIn(2)
+                                ? GcSettings.DEFAULT.writerIdleTimeout()
+                                : choices.drawDuration(500, 10_000),
+                        List.of(choices.drawDuration(200, 2000), Duration.ofSeconds(10), Duration.ofMinutes(1)),
+                        choices.drawDuration(500, 4000)),
+                choices.drawMagnitude(24, 400));
+    }
+}
