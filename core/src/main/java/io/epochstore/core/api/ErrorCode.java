@@ -17,7 +17,7 @@ public enum ErrorCode {
     OFFSET_OUT_OF_RANGE,
     /** The segment's length differs from the append's expected offset. */
     OFFSET_MISMATCH,
-    /** The writer was never opened on this segment, or has expired. */
+    /** The writer was never opened on this segment, or was removed. */
     WRITER_NOT_FOUND,
     /** The append's generation is not the writer's current one. */
     WRITER_FENCED,
@@ -25,6 +25,8 @@ public enum ErrorCode {
     SEQUENCE_GAP,
     /** The sequence was applied, but its offset was dropped because the writer had acknowledged it. */
     SEQUENCE_TOO_OLD,
+    /** The sequence was applied with another length or checksum. The exception's offset is that of the stored append. */
+    RESEND_MISMATCH,
     /** The request states an outdated version. The exception's offset is the current version. */
     VERSION_MISMATCH,
     /** The segment's name is outside the caller's {@link NameScope}. */

@@ -48,6 +48,12 @@ public interface SegmentStore {
     }
 
     /**
+     * Deletes the row of a writer whose id will never be opened again, if {@code generation} is its current one. Nothing
+     * else deletes a writer of an existing segment. Returns whether the row existed.
+     */
+    CompletableFuture<Boolean> removeWriter(WriterKey writer, long generation);
+
+    /**
      * Applies each append exactly once and returns the offsets in request order; a retry returns the original offset.
      * The whole batch may fail with {@code OVERLOADED}, {@code NOT_OWNER} or {@code OUTCOME_UNKNOWN}. The container
      * verifies the checksums and charges the payloads to {@link ContainerFactory#getAppendBudget()}. It holds them for as long as the store is unavailable, so they must not be slices of a larger buffer.

@@ -7,6 +7,7 @@ import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.commit.Charges;
+import io.epochstore.core.metadata.WriterRow;
 import io.epochstore.core.segment.Rejections;
 import io.epochstore.core.segment.SegmentState;
 import io.epochstore.core.segment.WriterState;
@@ -117,7 +118,13 @@ public final class AppendCommand extends Command<List<Outcome<Long>>> {
             long offset = machine.append(
                     append, segments.get(index).getValue(), writers.get(index).getValue(), getScope());
             if (offset == StateMachine.DUPLICATE) {
-                duplicatesByIndex.put(index, new Duplicate(append.writer(), append.generation(), append.sequence()));
+                duplicatesByIndex.put(
+                        index,
+                        new Duplicate(
+                                append.writer(),
+                                append.generation(),
+                                append.sequence(),
+                                WriterRow.computeFingerprint(append.payloadLength(), append.crc32c())));
                 duplicateResolver = machine.getDuplicateResolver();
                 return UNRESOLVED;
             }

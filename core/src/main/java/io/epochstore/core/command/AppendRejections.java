@@ -26,6 +26,11 @@ final class AppendRejections {
                 ErrorCode.SEQUENCE_TOO_OLD, key, sequence, "it was applied, but its offset is no longer kept", 0);
     }
 
+    static ContainerException newResendMismatch(WriterKey key, long sequence, long offset) {
+        String reason = "its length or CRC32C differs from that of the stored append at offset " + offset;
+        return newRejection(ErrorCode.RESEND_MISMATCH, key, sequence, reason, offset);
+    }
+
     static ContainerException newRejection(ErrorCode code, WriterKey key, long sequence, String reason, long offset) {
         return new ContainerException(
                 code,

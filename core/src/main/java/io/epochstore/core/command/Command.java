@@ -7,7 +7,7 @@ import io.epochstore.core.commit.PendingRequest;
 
 /** One mutation request. All its operations go into one log chunk. */
 public abstract sealed class Command<T> extends PendingRequest<T>
-        permits AppendCommand, OpenWritersCommand, CreateCommand, SegmentCommand {
+        permits AppendCommand, OpenWritersCommand, RemoveWriterCommand, CreateCommand, SegmentCommand {
     private NameScope scope = NameScope.ALL;
 
     /** Restricts the command to the segments in {@code scope}. Call it before {@link #admit}. */

@@ -17,6 +17,7 @@ import io.epochstore.core.segment.WriterState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * Finds the original offsets of duplicates in a snapshot that contains their originals. Blocks; single use.
@@ -30,6 +31,15 @@ final class DuplicateLookup {
     private final Map<Duplicate, Outcome<Long>> outcomes = new HashMap<>();
 
     private record AppendId(WriterKey writer, long sequence) {}
+
+    private record Original(long generation, long offset, OptionalLong fingerprint) {
+        Outcome<Long> compareWith(Duplicate duplicate) {
+            return fingerprint.isEmpty() || fingerprint.getAsLong() == duplicate.fingerprint()
+                    ? new Outcome.Success<>(offset)
+                    : Command.toFailure(
+                            AppendRejections.newResendMismatch(duplicate.writer(), duplicate.sequence(), offset));
+        }
+    }
 
     private DuplicateLookup(Snapshot snapshot, List<Duplicate> duplicates) {
         this.snapshot = snapshot;
@@ -65,7 +75,11 @@ final class DuplicateLookup {
         for (LogOperation operation : operations) {
             if (operation instanceof LogOperation.AppendData append) {
                 resolveDuplicates(
-                        new AppendId(append.getWriterKey(), append.sequence()), append.generation(), append.offset());
+                        new AppendId(append.getWriterKey(), append.sequence()),
+                        new Original(
+                                append.generation(),
+                                append.offset(),
+                                OptionalLong.of(WriterRow.computeFingerprint(append.length(), append.crc32c()))));
             }
         }
     }
@@ -80,18 +94,17 @@ final class DuplicateLookup {
 
     private void searchRow(WriterRow row, List<AppendId> ids) {
         for (AppendId id : ids) {
-            long index = id.sequence() - row.getFirstRetryableSequence();
-            if (0 <= index && index < row.recentOffsets().length()) {
-                resolveDuplicates(id, row.generation(), row.recentOffsets().get((int) index));
-            }
+            row.findOffset(id.sequence())
+                    .ifPresent(offset -> resolveDuplicates(
+                            id, new Original(row.generation(), offset, row.findFingerprint(id.sequence()))));
         }
     }
 
-    /** A later generation than a duplicate's may follow the expiry of its writer, and then uses the sequences again. */
-    private void resolveDuplicates(AppendId id, long generation, long offset) {
+    /** A later generation than a duplicate's may follow the removal of its writer, and then uses the sequences again. */
+    private void resolveDuplicates(AppendId id, Original original) {
         for (Duplicate duplicate : List.copyOf(unresolved.get(id))) {
-            if (generation <= duplicate.generation()) {
-                outcomes.put(duplicate, new Outcome.Success<>(offset));
+            if (original.generation() <= duplicate.generation()) {
+                outcomes.put(duplicate, original.compareWith(duplicate));
                 unresolved.remove(id, duplicate);
             }
         }

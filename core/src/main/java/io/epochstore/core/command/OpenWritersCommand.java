@@ -1,9 +1,12 @@
 package io.epochstore.core.command;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.commit.Charges;
 import io.epochstore.core.segment.Rejections;
@@ -37,9 +40,12 @@ public final class OpenWritersCommand extends Command<List<Outcome<OpenedWriter>
     @Override
     List<Outcome<OpenedWriter>> apply(StateMachine machine, long serial) {
         List<Outcome<OpenedWriter>> outcomes = new ArrayList<>(openings.size());
+        Multiset<WriterKey> earlierKeys = HashMultiset.create(openings.size());
         for (WriterOpening opening : openings) {
+            // A repeated key is another caller's opening, which must not pass for a retry of the first.
+            long itemToken = openToken * (1 + 2L * earlierKeys.add(opening.key(), 1));
             try {
-                outcomes.add(new Outcome.Success<>(machine.openWriter(opening, openToken, getScope(), serial)));
+                outcomes.add(new Outcome.Success<>(machine.openWriter(opening, itemToken, getScope(), serial)));
             } catch (ContainerException rejection) {
                 outcomes.add(toFailure(rejection));
             }

@@ -19,6 +19,8 @@ import io.epochstore.core.segment.WriterState;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides each mutation against the state after all earlier ones, committed or not, and emits its log operation.
@@ -30,14 +32,18 @@ final class StateMachine {
     /** The result for an append that is already applied. */
     static final long DUPLICATE = -1;
 
+    private static final Logger LOG = LoggerFactory.getLogger(StateMachine.class);
+
     private final GroupCommit log;
     private final DuplicateResolver duplicateResolver;
     private final int containerId;
     private final NameVersions nameVersions;
     private final CachedRows rows;
 
-    /** The source of segment ids and writer generations. Sharing it keeps generations unique after a writer expires. */
+    /** The source of segment ids and writer generations. Sharing it keeps generations unique after a writer is removed. */
     private long nextSerial;
+
+    private boolean lossLogged;
 
     StateMachine(
             GroupCommit log,
@@ -126,6 +132,25 @@ final class StateMachine {
         return new OpenedWriter(open.generation(), open.lastSequence());
     }
 
+    /** Returns false if the writer has no row, as after an earlier attempt. */
+    boolean removeWriter(WriterKey key, long generation, NameScope scope, long commandSerial) {
+        requireSegment(key.segmentId(), commandSerial).checkAccess(scope);
+        RowCache.Entry<WriterKey, WriterState> entry = rows.pinWriter(key, commandSerial);
+        WriterState writer = entry.getValue();
+        if (writer == null) {
+            return false;
+        }
+        if (generation != writer.getGeneration()) {
+            throw new ContainerException(
+                    ErrorCode.WRITER_FENCED,
+                    "writer %s is not removed: generation is %d, but the current one is %d"
+                            .formatted(key.writerId(), generation, writer.getGeneration()));
+        }
+        entry.setValue(null);
+        log.addOperation(new LogOperation.RemoveWriter(key.segmentId(), key.writerId()));
+        return true;
+    }
+
     /**
      * Returns the offset of the append, or {@link #DUPLICATE}. The generation is checked before deduplication, so that a
      * fenced process cannot mistake its successor's append for its own. Deduplication precedes the other checks, so that
@@ -134,6 +159,7 @@ final class StateMachine {
     long append(Append append, @Nullable SegmentState segmentRow, @Nullable WriterState writerRow, NameScope scope) {
         SegmentState segment = Rejections.requireSegment(append.writer().segmentId(), segmentRow);
         segment.checkAccess(scope);
+        checkAcknowledgedSequence(append, writerRow);
         WriterState writer =
                 AppendRejections.requireGeneration(append.writer(), append.generation(), append.sequence(), writerRow);
         if (append.sequence() < writer.getFirstRetryableSequence()) {
@@ -162,7 +188,7 @@ final class StateMachine {
                 append.writer().writerId(),
                 append.generation(),
                 append.sequence(),
-                Math.min(append.acknowledgedSequence(), writer.getLastSequence()),
+                append.acknowledgedSequence(),
                 offset,
                 append.payloadLength(),
                 append.crc32c());
@@ -170,6 +196,26 @@ final class StateMachine {
         writer.applyAppend(operation);
         log.addAppend(operation, append.buffer(), append.payloadIndex());
         return offset;
+    }
+
+    /**
+     * A client's acknowledged sequence is the only evidence that the store has lost the last chunks of an unsealed log.
+     * It proves nothing if the client's generation is fenced, or can have been removed.
+     */
+    private void checkAcknowledgedSequence(Append append, @Nullable WriterState writer) {
+        long storedSequence = writer == null ? 0 : writer.getLastSequence();
+        long minGeneration = writer == null ? nextSerial : writer.getGeneration();
+        if (append.acknowledgedSequence() > storedSequence && append.generation() >= minGeneration) {
+            String reason =
+                    "acknowledgedSequence is %d, but the last stored sequence is %d; the store may have lost a log chunk"
+                            .formatted(append.acknowledgedSequence(), storedSequence);
+            ContainerException rejection = newRejection(ErrorCode.DATA_CORRUPTED, append, reason, 0);
+            if (!lossLogged) {
+                lossLogged = true;
+                LOG.error("Container {}: {}", containerId, rejection.getMessage());
+            }
+            throw rejection;
+        }
     }
 
     private static ContainerException newRejection(ErrorCode code, Append append, String reason, long offset) {

@@ -15,7 +15,6 @@ import io.epochstore.core.maintenance.MaintenanceContext;
 import io.epochstore.core.maintenance.MaintenanceHost;
 import io.epochstore.core.retention.ExpiryClock;
 import io.epochstore.core.retention.RetentionEnforcer;
-import io.epochstore.core.retention.WriterExpirer;
 import io.epochstore.core.segment.LiveChunk;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -30,7 +29,6 @@ final class BackgroundWork {
     private final MaintenanceContext context;
     private final Compactor compactor;
     private final RetentionEnforcer retention;
-    private final WriterExpirer writerExpirer;
     private final Marker marker;
     private final Collector collector;
     private final Auditor auditor;
@@ -45,7 +43,6 @@ final class BackgroundWork {
         GcSettings settings = node.config().gc();
         var clock = new ExpiryClock(context, settings.maxClockSkew());
         this.retention = new RetentionEnforcer(context, settings, clock, retentionPaused);
-        this.writerExpirer = new WriterExpirer(context, settings, clock);
         this.collector = new Collector(context, settings, node.deletionPacer());
         this.marker = new Marker(context, settings, collector::updateBacklog);
         this.auditor = new Auditor(context, settings);
@@ -54,7 +51,6 @@ final class BackgroundWork {
     void start() {
         compactor.start();
         retention.start();
-        writerExpirer.start();
         marker.start();
         collector.start();
         auditor.start();

@@ -13,11 +13,13 @@ import io.epochstore.core.api.TailListener;
 import io.epochstore.core.api.TailSession;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.command.AppendCommand;
 import io.epochstore.core.command.Command;
 import io.epochstore.core.command.CreateCommand;
 import io.epochstore.core.command.OpenWritersCommand;
+import io.epochstore.core.command.RemoveWriterCommand;
 import io.epochstore.core.command.SegmentCommand;
 import io.epochstore.core.query.SegmentQueries;
 import io.epochstore.core.tail.TailSubscriber;
@@ -50,6 +52,11 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope) implement
     public CompletableFuture<List<Outcome<OpenedWriter>>> openWritersConditionally(
             List<WriterOpening> openings, long openToken) {
         return submitCommand(new OpenWritersCommand(openings, openToken));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> removeWriter(WriterKey writer, long generation) {
+        return submitCommand(new RemoveWriterCommand(writer, generation));
     }
 
     @Override

@@ -70,7 +70,10 @@ final class LogReplayCheck {
                                 Problem.Type.CORRUPT,
                                 key.format(),
                                 "it creates segment " + segmentId + ", which exists");
-            case LogOperation.OpenWriter _, LogOperation.SealSegment _, LogOperation.SetRetention _ -> {}
+            case LogOperation.OpenWriter _,
+                    LogOperation.RemoveWriter _,
+                    LogOperation.SealSegment _,
+                    LogOperation.SetRetention _ -> {}
         }
     }
 

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
  * @param interval the delay between passes of retention, marking and collection that find no backlog
  * @param batchSize the most rows or keys that one pass processes
  * @param maxClockSkew the difference between the node's and the store's clocks above which nothing expires by age
- * @param writerIdleTimeout how long a writer must be idle before its row may expire
  * @param fencedEpochAuditDelays the increasing delays after a takeover at which the fenced epoch is audited
  * @param auditRotationInterval the delay between two steps of the audit of all epochs
  */
@@ -20,14 +19,12 @@ public record GcSettings(
         Duration interval,
         int batchSize,
         Duration maxClockSkew,
-        Duration writerIdleTimeout,
         List<Duration> fencedEpochAuditDelays,
         Duration auditRotationInterval) {
     public static final GcSettings DEFAULT = new GcSettings(
             Duration.ofSeconds(5),
             4000,
             Duration.ofSeconds(30),
-            Duration.ofDays(7),
             List.of(Duration.ofSeconds(40), Duration.ofMinutes(5), Duration.ofHours(1)),
             Duration.ofMinutes(5));
 
@@ -35,12 +32,10 @@ public record GcSettings(
         fencedEpochAuditDelays = List.copyOf(fencedEpochAuditDelays);
         checkArgument(batchSize > 0, "batchSize %s is not positive", batchSize);
         checkArgument(
-                Stream.of(interval, maxClockSkew, writerIdleTimeout, auditRotationInterval)
-                        .allMatch(Duration::isPositive),
-                "interval %s, maxClockSkew %s, writerIdleTimeout %s and auditRotationInterval %s must be positive",
+                Stream.of(interval, maxClockSkew, auditRotationInterval).allMatch(Duration::isPositive),
+                "interval %s, maxClockSkew %s and auditRotationInterval %s must be positive",
                 interval,
                 maxClockSkew,
-                writerIdleTimeout,
                 auditRotationInterval);
         checkArgument(
                 fencedEpochAuditDelays.stream().allMatch(Duration::isPositive),

@@ -10,6 +10,7 @@ import io.epochstore.core.log.LogOperation.AppendData;
 import io.epochstore.core.log.LogOperation.CreateSegment;
 import io.epochstore.core.log.LogOperation.DeleteSegment;
 import io.epochstore.core.log.LogOperation.OpenWriter;
+import io.epochstore.core.log.LogOperation.RemoveWriter;
 import io.epochstore.core.log.LogOperation.SealSegment;
 import io.epochstore.core.log.LogOperation.SetRetention;
 import io.epochstore.core.log.LogOperation.TruncateSegment;
@@ -25,6 +26,7 @@ final class LogCodec {
     private static final int TRUNCATE_SEGMENT = 5;
     private static final int DELETE_SEGMENT = 6;
     private static final int SET_RETENTION = 7;
+    private static final int REMOVE_WRITER = 8;
 
     private static final int TYPICAL_OPERATION_BYTES = 48;
 
@@ -85,6 +87,7 @@ final class LogCodec {
                         .writeVarLong(open.generation())
                         .writeVarLong(open.lastSequence())
                         .writeLong(open.openToken());
+            case RemoveWriter remove -> writer.writeByte(REMOVE_WRITER).writeUuid(remove.writerId());
             case SealSegment _ -> writer.writeByte(SEAL_SEGMENT);
             case TruncateSegment truncate -> writer.writeByte(TRUNCATE_SEGMENT).writeVarLong(truncate.startOffset());
             case DeleteSegment delete -> writer.writeByte(DELETE_SEGMENT).writeString(delete.name());
@@ -110,6 +113,7 @@ final class LogCodec {
             case OPEN_WRITER ->
                 new OpenWriter(
                         segmentId, reader.readUuid(), reader.readVarLong(), reader.readVarLong(), reader.readLong());
+            case REMOVE_WRITER -> new RemoveWriter(segmentId, reader.readUuid());
             case SEAL_SEGMENT -> new SealSegment(segmentId);
             case TRUNCATE_SEGMENT -> new TruncateSegment(segmentId, reader.readVarLong());
             case DELETE_SEGMENT -> new DeleteSegment(segmentId, reader.readString());

@@ -46,6 +46,9 @@ public sealed interface LogOperation {
         }
     }
 
+    /** Deletes a writer's row. A later {@link OpenWriter} of its id starts at sequence 0. */
+    record RemoveWriter(long segmentId, UUID writerId) implements WriterOperation {}
+
     /** Makes a segment read-only. */
     record SealSegment(long segmentId) implements LogOperation {}
 

@@ -8,6 +8,7 @@ import io.epochstore.core.layout.BinaryReader;
 import io.epochstore.core.layout.BinaryWriter;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.PackKey;
+import io.epochstore.core.layout.TaggedFields;
 import io.epochstore.core.table.KeyBound;
 import io.epochstore.core.table.Row;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import java.util.function.Function;
 
 /** Converts between typed rows and the byte-array rows of one container. Thread-safe. */
 final class RowCodec {
+    private static final int WRITER_FINGERPRINTS_TAG = 1;
+
     /** The index of a state is its stored code. */
     private static final List<SegmentRow.State> STATES =
             List.of(SegmentRow.State.OPEN, SegmentRow.State.SEALED, SegmentRow.State.DELETED);
@@ -108,6 +111,12 @@ final class RowCodec {
         for (int index = 0; index < offsets.length(); index++) {
             value.writeVarLong(offsets.get(index) - (index == 0 ? 0 : offsets.get(index - 1)));
         }
+        if (!writer.recentFingerprints().isEmpty()) {
+            TaggedFields.writeField(
+                    value,
+                    WRITER_FINGERPRINTS_TAG,
+                    field -> writer.recentFingerprints().forEach(field::writeVarLong));
+        }
         return new Row(encodeWriterKey(writer.getKey()), value.toByteArray());
     }
 
@@ -123,7 +132,18 @@ final class RowCodec {
                         value.readVarLong(),
                         value.readVarLong(),
                         value.readVarLong(),
-                        readRecentOffsets(value)));
+                        readRecentOffsets(value),
+                        TaggedFields.readFrom(value, WRITER_FINGERPRINTS_TAG)
+                                .readField(WRITER_FINGERPRINTS_TAG, RowCodec::readFingerprints)
+                                .orElse(ImmutableLongArray.of())));
+    }
+
+    private static ImmutableLongArray readFingerprints(BinaryReader field) {
+        ImmutableLongArray.Builder fingerprints = ImmutableLongArray.builder();
+        while (field.hasRemaining()) {
+            fingerprints.add(field.readVarLong());
+        }
+        return fingerprints.build();
     }
 
     private static ImmutableLongArray readRecentOffsets(BinaryReader value) {

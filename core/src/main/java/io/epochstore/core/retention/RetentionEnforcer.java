@@ -3,8 +3,10 @@ package io.epochstore.core.retention;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.epochstore.core.gc.GcSettings;
+import io.epochstore.core.layout.Format;
 import io.epochstore.core.maintenance.MaintenanceContext;
 import io.epochstore.core.maintenance.MaintenanceLoop;
+import io.epochstore.core.metadata.Counter;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.metadata.SegmentRow;
 import io.epochstore.core.metadata.TimeIndex;
@@ -72,7 +74,7 @@ public final class RetentionEnforcer {
             return settings.interval();
         }
         boolean firstPass = nextSegmentId.isEmpty();
-        long firstSegmentId = nextSegmentId.orElseGet(() -> Sweeps.chooseFirstSegmentId(context));
+        long firstSegmentId = nextSegmentId.orElseGet(this::chooseFirstSegmentId);
         List<SegmentRow> page = context.host()
                 .readDurable(version -> version.metadata()
                         .scanSegments(firstSegmentId)
@@ -158,5 +160,12 @@ public final class RetentionEnforcer {
                     .ifPresent(sample -> oldestSampleMillis.put(segment.segmentId(), sample.timeMillis()));
         }
         return offset;
+    }
+
+    /** The cursor is not durable: if each epoch started at the lowest id, frequent takeovers would starve the highest. */
+    private long chooseFirstSegmentId() {
+        long nextSerial =
+                context.host().readDurable(version -> version.metadata().getCounter(Counter.NEXT_SERIAL));
+        return context.environment().random().nextLong(nextSerial + 1) * Format.MAX_CONTAINERS;
     }
 }

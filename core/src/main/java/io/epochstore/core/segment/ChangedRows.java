@@ -9,8 +9,10 @@ import io.epochstore.core.log.LogOperation;
 import io.epochstore.core.log.SegmentOperations;
 import io.epochstore.core.metadata.Counter;
 import io.epochstore.core.metadata.MetadataBatch;
+import io.epochstore.core.metadata.WriterRow;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -114,9 +116,16 @@ public final class ChangedRows {
             snapshot.tables()
                     .forEachWriter(
                             writers.keySet(),
-                            (key, storedRow) -> output.prepareBatch()
-                                    .putWriter(requireNonNull(writers.get(key)).build(key, storedRow)));
+                            (key, storedRow) -> writeWriter(key, requireNonNull(writers.get(key)), storedRow));
         } while (page.advance());
+    }
+
+    private void writeWriter(WriterKey key, WriterRowBuilder writer, Optional<WriterRow> storedRow) {
+        if (!writer.isRemoved()) {
+            output.prepareBatch().putWriter(writer.build(key, storedRow));
+        } else if (storedRow.isPresent()) {
+            output.prepareBatch().deleteWriter(key);
+        }
     }
 
     private static void replayWriters(LogHeader header, KeyPage<WriterKey, WriterRowBuilder> page) {

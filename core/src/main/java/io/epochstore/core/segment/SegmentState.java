@@ -59,7 +59,7 @@ public final class SegmentState {
                 retention = change.retention();
                 retentionVersion++;
             }
-            case LogOperation.CreateSegment _, LogOperation.OpenWriter _ -> {}
+            case LogOperation.CreateSegment _, LogOperation.OpenWriter _, LogOperation.RemoveWriter _ -> {}
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.Optional;
 final class WriterRowBuilder {
     private final WriterState state = new WriterState();
     private final ImmutableLongArray.Builder loggedOffsets = ImmutableLongArray.builder(0);
+    private final ImmutableLongArray.Builder loggedFingerprints = ImmutableLongArray.builder(0);
     private long lastAppendEndOffset;
     private long lastActiveTimeMillis;
 
@@ -18,18 +19,19 @@ final class WriterRowBuilder {
         lastActiveTimeMillis = commitTimeMillis;
         if (operation instanceof LogOperation.AppendData append) {
             loggedOffsets.add(append.offset());
+            loggedFingerprints.add(WriterRow.computeFingerprint(append.length(), append.crc32c()));
             lastAppendEndOffset = append.getEndOffset();
         }
+    }
+
+    /** Returns whether the last replayed operation removed the writer. */
+    boolean isRemoved() {
+        return state.getGeneration() == 0;
     }
 
     /** Returns the row after the replayed operations, of which there is at least one. {@code storedRow} precedes them. */
     WriterRow build(WriterKey key, Optional<WriterRow> storedRow) {
         storedRow.ifPresent(state::mergeStoredRow);
-        long retryableCount = state.getLastSequence() - state.getFirstRetryableSequence() + 1;
-        ImmutableLongArray logged = sliceSuffix(loggedOffsets.build(), retryableCount);
-        ImmutableLongArray stored = sliceSuffix(
-                storedRow.map(WriterRow::recentOffsets).orElse(ImmutableLongArray.of()),
-                retryableCount - logged.length());
         return new WriterRow(
                 key.segmentId(),
                 key.writerId(),
@@ -40,10 +42,21 @@ final class WriterRowBuilder {
                 Math.max(
                         lastAppendEndOffset,
                         storedRow.map(WriterRow::lastAppendEndOffset).orElse(0L)),
-                ImmutableLongArray.builder(stored.length() + logged.length())
-                        .addAll(stored)
-                        .addAll(logged)
-                        .build());
+                selectRetryable(storedRow.map(WriterRow::recentOffsets), loggedOffsets.build()),
+                selectRetryable(storedRow.map(WriterRow::recentFingerprints), loggedFingerprints.build()));
+    }
+
+    /** Concatenates values that belong to consecutive appends, and keeps those of the appends that may be retried. */
+    private ImmutableLongArray selectRetryable(
+            Optional<ImmutableLongArray> storedValues, ImmutableLongArray loggedValues) {
+        long retryableCount = state.getLastSequence() - state.getFirstRetryableSequence() + 1;
+        ImmutableLongArray logged = sliceSuffix(loggedValues, retryableCount);
+        ImmutableLongArray stored =
+                sliceSuffix(storedValues.orElse(ImmutableLongArray.of()), retryableCount - logged.length());
+        return ImmutableLongArray.builder(stored.length() + logged.length())
+                .addAll(stored)
+                .addAll(logged)
+                .build();
     }
 
     private static ImmutableLongArray sliceSuffix(ImmutableLongArray offsets, long maxLength) {

@@ -13,7 +13,7 @@ import java.util.OptionalLong;
  * <p>Its size is constant: the offsets of the retryable appends are only in the log and in the stored row.
  *
  * <p>Replay starts from an empty state, since operations carry their resulting values. The stored row is merged
- * afterwards, so a row that expired while its writer was being reopened does no harm.
+ * afterwards. It can be absent for a writer with earlier appends, because format 1 deleted the rows of idle writers.
  */
 public final class WriterState {
     private long generation;
@@ -24,6 +24,9 @@ public final class WriterState {
     private long appliedAppendCount;
     /** The lowest sequence that the applied appends and the merged row allow to be retried. */
     private long firstRetryableSequence = 1;
+
+    /** Whether a removal has superseded the stored row. */
+    private boolean storedRowRemoved;
 
     public void applyOpen(LogOperation.OpenWriter open) {
         continueFrom(open.generation(), open.lastSequence());
@@ -44,11 +47,22 @@ public final class WriterState {
         switch (operation) {
             case LogOperation.AppendData append -> applyAppend(append);
             case LogOperation.OpenWriter open -> applyOpen(open);
+            case LogOperation.RemoveWriter _ -> applyRemoval();
         }
+    }
+
+    private void applyRemoval() {
+        generation = 0;
+        lastSequence = 0;
+        firstRetryableSequence = 1;
+        storedRowRemoved = true;
     }
 
     /** Completes this state with the {@code row} that precedes all operations applied so far. */
     void mergeStoredRow(WriterRow row) {
+        if (storedRowRemoved) {
+            return;
+        }
         if (generation == 0) {
             generation = row.generation();
             lastSequence = row.lastSequence();
@@ -72,6 +86,7 @@ public final class WriterState {
         lastSequence = previousSequence;
     }
 
+    /** Returns 0 if the writer was never opened, or is removed. */
     public long getGeneration() {
         return generation;
     }

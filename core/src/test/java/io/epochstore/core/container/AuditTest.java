@@ -137,7 +137,6 @@ class AuditTest {
                 defaults.interval(),
                 defaults.batchSize(),
                 defaults.maxClockSkew(),
-                defaults.writerIdleTimeout(),
                 List.of(),
                 defaults.auditRotationInterval());
         runScenario(ContainerConfig.DEFAULT.withGc(rotationOnly), cluster -> {

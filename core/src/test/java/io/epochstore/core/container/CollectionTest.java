@@ -29,7 +29,6 @@ class CollectionTest {
                     DEFAULT.interval(),
                     4,
                     DEFAULT.maxClockSkew(),
-                    DEFAULT.writerIdleTimeout(),
                     DEFAULT.fencedEpochAuditDelays(),
                     DEFAULT.auditRotationInterval()));
 

@@ -16,6 +16,7 @@ import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.PackKey;
@@ -51,6 +52,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Values for every object kind, log operation, journal edit and table row. Adjacent fields differ, so that exchanging two
@@ -97,17 +99,20 @@ record SampleObjects(long base) {
         return new SegmentChunkKey(CONTAINER_ID, base, SEGMENT_ID, base + 3, base + 4);
     }
 
-    List<LogOperation> getOperations() {
+    List<LogOperation> getOperations(int formatVersion) {
         int crc32c = Checksums.computeCrc32c(PAYLOAD.getBytes(UTF_8), 0, PAYLOAD.length());
-        return List.of(
-                new LogOperation.CreateSegment(SEGMENT_ID, NAME, new RetentionPolicy(base, base + 1), -5),
-                new LogOperation.OpenWriter(SEGMENT_ID, WRITER_ID, base, base + 1, -6),
-                new LogOperation.AppendData(
-                        SEGMENT_ID, WRITER_ID, base, base + 2, base + 1, base + 3, PAYLOAD.length(), crc32c),
-                new LogOperation.SetRetention(SEGMENT_ID, new RetentionPolicy(base + 2, base + 3)),
-                new LogOperation.TruncateSegment(SEGMENT_ID, base + 4),
-                new LogOperation.SealSegment(SEGMENT_ID),
-                new LogOperation.DeleteSegment(SEGMENT_ID, NAME));
+        return Stream.<LogOperation>of(
+                        new LogOperation.CreateSegment(SEGMENT_ID, NAME, new RetentionPolicy(base, base + 1), -5),
+                        new LogOperation.OpenWriter(SEGMENT_ID, WRITER_ID, base, base + 1, -6),
+                        new LogOperation.AppendData(
+                                SEGMENT_ID, WRITER_ID, base, base + 2, base + 1, base + 3, PAYLOAD.length(), crc32c),
+                        new LogOperation.RemoveWriter(SEGMENT_ID, WRITER_ID),
+                        new LogOperation.SetRetention(SEGMENT_ID, new RetentionPolicy(base + 2, base + 3)),
+                        new LogOperation.TruncateSegment(SEGMENT_ID, base + 4),
+                        new LogOperation.SealSegment(SEGMENT_ID),
+                        new LogOperation.DeleteSegment(SEGMENT_ID, NAME))
+                .filter(operation -> formatVersion > 1 || !(operation instanceof LogOperation.RemoveWriter))
+                .toList();
     }
 
     /** Returns the version before slot 15, which holds a delta, and slot 16, which holds a snapshot. */
@@ -146,7 +151,7 @@ record SampleObjects(long base) {
                 base + 4);
     }
 
-    WriterRow getWriter() {
+    WriterRow getWriter(int formatVersion) {
         return new WriterRow(
                 SEGMENT_ID,
                 WRITER_ID,
@@ -155,7 +160,10 @@ record SampleObjects(long base) {
                 base + 1,
                 TIME_MILLIS,
                 base + 9,
-                ImmutableLongArray.of(base + 2, base + 5));
+                ImmutableLongArray.of(base + 2, base + 5),
+                formatVersion == 1
+                        ? ImmutableLongArray.of()
+                        : ImmutableLongArray.of(WriterRow.computeFingerprint(4, -7)));
     }
 
     ExtentRow getExtent() {
@@ -210,7 +218,7 @@ record SampleObjects(long base) {
 
     private void writeLogChunk(ContainerStore store, Scheduler scheduler) {
         var batch = new LogBatch();
-        for (LogOperation operation : getOperations()) {
+        for (LogOperation operation : getOperations(Format.VERSION)) {
             if (operation instanceof LogOperation.AppendData append) {
                 batch.addAppend(append, Unpooled.copiedBuffer(PAYLOAD, UTF_8), 0);
             } else {
@@ -246,7 +254,7 @@ record SampleObjects(long base) {
         rows.putSegment(getSegment());
         rows.putProgress(new SegmentProgressRow(SEGMENT_ID, base));
         rows.putPendingMark(SEGMENT_ID);
-        rows.putWriter(getWriter());
+        rows.putWriter(getWriter(Format.VERSION));
         rows.putPack(getPack());
         rows.addGarbage(getGarbage().key(), getGarbage().sizeBytes(), TIME_MILLIS);
         rows.putExtent(getExtent());

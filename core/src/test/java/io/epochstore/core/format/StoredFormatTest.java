@@ -52,28 +52,28 @@ class StoredFormatTest {
     void readersDecodeTheGoldenBytes(int formatVersion) {
         var objects = new InMemoryObjectStore();
         objects.getObjects().putAll(ObjectArchive.readObjects(formatVersion, SampleObjects.GOLDEN_FILE));
-        assertDecodesTo(SampleObjects.GOLDEN, objects);
+        assertDecodesTo(SampleObjects.GOLDEN, objects, formatVersion);
     }
 
     @Property(tries = 200)
     void everyFormatPreservesNumbersAroundEachPowerOfTwo(
             @ForAll @IntRange(min = 30, max = 61) int exponent, @ForAll @IntRange(max = 5) int distance) {
         var samples = new SampleObjects((1L << exponent) - distance);
-        assertDecodesTo(samples, samples.writeObjects());
+        assertDecodesTo(samples, samples.writeObjects(), Format.VERSION);
     }
 
-    private static void assertDecodesTo(SampleObjects expected, InMemoryObjectStore objects) {
+    private static void assertDecodesTo(SampleObjects expected, InMemoryObjectStore objects, int formatVersion) {
         assertThat(ClusterRecord.load(List.of(objects)))
                 .isEqualTo(new ClusterRecord(SampleObjects.CLUSTER_ID, 256, List.of("bucket")));
         ContainerStore store = SampleObjects.openStore(objects);
         assertEpochs(store);
-        assertSlots(expected, store);
+        assertSlots(expected, store, formatVersion);
         new Simulation(0).run(environment -> {
             byte[] table = objects.getObjects().get(expected.getTableKey().format());
             TableView view = SampleObjects.openTables(store, environment.scheduler())
                     .openView(List.of(
                             expected.describeTable(table.length, table.length - SampleObjects.findEnvelope(table))));
-            assertRows(expected, new MetadataView(store.containerId(), view));
+            assertRows(expected, new MetadataView(store.containerId(), view), formatVersion);
             var chunks = new ChunkReader(store, environment.scheduler());
             assertChunk(expected.getExtent().getLocation(), chunks);
             assertChunk(
@@ -91,7 +91,7 @@ class StoredFormatTest {
                 .isEqualTo(new Slot.Sealed<JournalRecord>(0));
     }
 
-    private static void assertSlots(SampleObjects expected, ContainerStore store) {
+    private static void assertSlots(SampleObjects expected, ContainerStore store, int formatVersion) {
         long timeMillis = SampleObjects.TIME_MILLIS;
         JournalState snapshot = expected.getJournalState()
                 .applyEdits(expected.getEdits(), timeMillis)
@@ -107,19 +107,19 @@ class StoredFormatTest {
                 .content()
                 .header();
         assertThat(header.commitTimeMillis()).isEqualTo(timeMillis);
-        assertThat(header.segments().getFirst().decodeOperations()).isEqualTo(expected.getOperations());
+        assertThat(header.segments().getFirst().decodeOperations()).isEqualTo(expected.getOperations(formatVersion));
         try (LogChunk chunk = log.readChunk(header).orElseThrow()) {
             assertThat(chunk.slicePayload(header.segments().getFirst()).toString(UTF_8))
                     .isEqualTo(SampleObjects.PAYLOAD);
         }
     }
 
-    private static void assertRows(SampleObjects expected, MetadataView rows) {
+    private static void assertRows(SampleObjects expected, MetadataView rows, int formatVersion) {
         assertThat(rows.getCounter(Counter.NEXT_SERIAL)).isEqualTo(expected.base());
         assertThat(rows.listSegments("", "", 2)).containsExactly(expected.getSegment());
         assertThat(rows.getProgress(SEGMENT_ID).markedOffset()).isEqualTo(expected.base());
         assertThat(rows.scanPendingMarks(0)).containsExactly(SEGMENT_ID);
-        assertThat(rows.scanWriters(SEGMENT_ID)).containsExactly(expected.getWriter());
+        assertThat(rows.scanWriters(SEGMENT_ID)).containsExactly(expected.getWriter(formatVersion));
         assertThat(rows.scanPacks()).containsExactly(expected.getPack());
         assertThat(rows.scanGarbage()).containsExactly(expected.getGarbage());
         assertThat(rows.findExtent(SEGMENT_ID, expected.getExtent().getEndOffset() - 1))

@@ -80,7 +80,8 @@ class MetadataBenchmark {
                         checkpoint,
                         START_TIME_MILLIS,
                         1L << 40,
-                        ImmutableLongArray.of(1L << 39)));
+                        ImmutableLongArray.of(1L << 39),
+                        ImmutableLongArray.of(WriterRow.computeFingerprint(1000, -1))));
             }
             for (int segment = 0; segment < SEGMENT_COUNT; segment++) {
                 addPackedExtent(

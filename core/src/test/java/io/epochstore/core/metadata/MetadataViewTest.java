@@ -42,7 +42,15 @@ class MetadataViewTest {
                 new RetentionPolicy(number, 7),
                 8);
         var writer = new WriterRow(
-                number, new UUID(bits, ~bits), 1, bits, 2, 3, number + 9, ImmutableLongArray.of(number, number + 4));
+                number,
+                new UUID(bits, ~bits),
+                1,
+                bits,
+                2,
+                3,
+                number + 9,
+                ImmutableLongArray.of(number, number + 4),
+                ImmutableLongArray.of(WriterRow.computeFingerprint(1000, -1)));
         var packKey = new PackKey(CONTAINER_ID, number, 5);
         var extent = new ExtentRow(
                 number,

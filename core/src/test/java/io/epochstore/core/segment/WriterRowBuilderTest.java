@@ -33,7 +33,7 @@ class WriterRowBuilderTest {
     }
 
     @Test
-    void reopenedWriterKeepsItsSequenceWhenItsRowHasExpired() {
+    void reopenedWriterKeepsItsSequenceWhenFormat1HasDeletedItsRow() {
         assertThat(replayRange(List.of(new LogOperation.OpenWriter(1, KEY.writerId(), 9, 100, 0)), 0, 1)
                         .build(KEY, Optional.empty())
                         .lastSequence())
@@ -52,7 +52,7 @@ class WriterRowBuilderTest {
                 long acknowledged = Math.max(0, sequence - random.nextInt(maxLag));
                 sequence++;
                 operations.add(new LogOperation.AppendData(
-                        1, KEY.writerId(), generation, sequence, acknowledged, sequence << 31, 10, 0));
+                        1, KEY.writerId(), generation, sequence, acknowledged, sequence << 31, 10, random.nextInt()));
             }
         }
         return operations;

@@ -3,6 +3,7 @@ package io.epochstore.core.simulation;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.WriterKey;
@@ -81,25 +82,11 @@ final class History {
     /** Any result or rejection that a container derived from its state. */
     record Answered(String requestName, Span span) implements Event {}
 
-    /** An append whose outcome its writer cannot learn, because the writer's row may have expired. */
-    record Abandoned(long segmentId, int length) implements SegmentEvent {}
+    /** A response that contradicts what the container had told a writer that has not asked for its removal. */
+    record WriterStateLost(WriterKey writer, Outcome<?> outcome) implements Event {}
 
-    /**
-     * A response that shows that a writer's row is gone; {@code laterStartOffset} was read after it.
-     *
-     * @param cutoffMillis the time of the response, less the idle timeout
-     */
-    record WriterExpired(WriterKey writer, long openMillis, long cutoffMillis, long laterStartOffset)
-            implements Event {}
-
-    /** A duplicate of a writer's latest open, first sent at {@code openMillis}, was refused. Only an expiry explains it. */
-    record OpenTokenLost(WriterKey writer, long openMillis, long cutoffMillis) implements Event {}
-
-    /**
-     * The retry of an unacknowledged append found it applied, but not its offset. Only the expiry of a row that the owner had
-     * cached explains it. {@code laterStartOffset} was read after the response.
-     */
-    record OffsetLost(Payload payload, long cutoffMillis, long minEndOffset, long laterStartOffset) implements Event {}
+    /** An applied sequence succeeded with other content. */
+    record AlteredResendAcknowledged(Payload payload) implements Event {}
 
     /** An epoch record was created while slot {@code key} of the previous epoch did not hold what the record implies. */
     record ClaimedWithoutFence(String key) implements Event {}

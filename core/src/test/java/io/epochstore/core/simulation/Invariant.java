@@ -15,7 +15,7 @@ interface Invariant {
                 new TakeoverIsBounded(),
                 new ContainerRecoversFromFaults(),
                 new SegmentsAreCreatedOnce(),
-                new OnlyIdleWritersExpire(),
+                new WritersAreRemembered(),
                 new MemoryIsReleased());
     }
 

@@ -66,9 +66,6 @@ final class RandomConfig {
                         choices.drawDuration(300, 3000),
                         choices.drawMagnitude(2, 50),
                         Duration.ofSeconds(30),
-                        choices.drawOneIn(2)
-                                ? GcSettings.DEFAULT.writerIdleTimeout()
-                                : choices.drawDuration(500, 10_000),
                         List.of(choices.drawDuration(200, 2000), Duration.ofSeconds(10), Duration.ofMinutes(1)),
                         choices.drawDuration(500, 4000)),
                 choices.drawMagnitude(24, 400));

@@ -1,7 +1,6 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.simulation.History.Abandoned;
 import io.epochstore.core.simulation.History.Acknowledged;
 import io.epochstore.core.simulation.History.DeleteRequested;
 import io.epochstore.core.simulation.History.Observed;
@@ -32,7 +31,7 @@ final class ReadsAreContiguous implements Invariant {
             // Writers retry until they know the outcome, unless the segment is deleted or the run stalls.
             boolean complete = segment.getEvents(DeleteRequested.class).isEmpty()
                     && history.getEvents(Stalled.class).isEmpty();
-            long endOffset = checkOrder(segment, appends.values(), complete);
+            long endOffset = checkOrder(appends.values(), complete);
             for (Observed observed : segment.getEvents(Observed.class)) {
                 long length = observed.info().length();
                 Map.Entry<Long, Acknowledged> last = appends.lowerEntry(length);
@@ -41,34 +40,18 @@ final class ReadsAreContiguous implements Invariant {
                         "%s shows only part of %s",
                         observed,
                         last);
-                require(
-                        !complete || length <= endOffset || isAbandonedRange(segment, endOffset, length),
-                        "%s has stray bytes after offset %s",
-                        observed,
-                        endOffset);
+                require(!complete || length <= endOffset, "%s has stray bytes after offset %s", observed, endOffset);
             }
         }
     }
 
-    /** Returns whether the range can consist of appends whose writers expired, which requires their truncation. */
-    private static boolean isAbandonedRange(History segment, long startOffset, long endOffset) {
-        return endOffset - startOffset
-                        <= segment.getEvents(Abandoned.class).stream()
-                                .mapToLong(Abandoned::length)
-                                .sum()
-                && segment.getEvents(Observed.class).stream()
-                        .anyMatch(observed -> observed.info().startOffset() >= endOffset);
-    }
-
     /** Returns the end of the last append. */
-    private long checkOrder(History segment, Collection<Acknowledged> appends, boolean complete) {
+    private long checkOrder(Collection<Acknowledged> appends, boolean complete) {
         Map<WriterKey, Long> lastSequences = new HashMap<>();
         long endOffset = 0;
         for (Acknowledged append : appends) {
             require(
-                    append.offset() == endOffset
-                            || (append.offset() > endOffset
-                                    && (!complete || isAbandonedRange(segment, endOffset, append.offset()))),
+                    append.offset() == endOffset || (append.offset() > endOffset && !complete),
                     "%s does not start at offset %s",
                     append,
                     endOffset);

@@ -9,13 +9,11 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.layout.Checksums;
-import io.epochstore.core.simulation.History.Abandoned;
 import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Acknowledged;
-import io.epochstore.core.simulation.History.OffsetLost;
-import io.epochstore.core.simulation.History.OpenTokenLost;
+import io.epochstore.core.simulation.History.AlteredResendAcknowledged;
 import io.epochstore.core.simulation.History.Payload;
-import io.epochstore.core.simulation.History.WriterExpired;
+import io.epochstore.core.simulation.History.WriterStateLost;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.Simulation;
@@ -29,7 +27,10 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** One writer of one segment. It pipelines and reorders batches, idles and reopens at random, and retries until it knows each outcome or has expired. */
+/**
+ * One writer of one segment. It pipelines and reorders batches, idles, reopens and resends altered content at random, and
+ * retries until it knows each outcome.
+ */
 final class WriterClient {
     private static final int MAX_PENDING_APPENDS = 6;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -41,8 +42,6 @@ final class WriterClient {
     private final RandomChoices choices;
     private final WriterKey key;
     private final int containerId;
-    private final long openMillis;
-    private final Duration idleTimeout;
 
     /** Whether opens carry a token and an expected generation, so that a delayed attempt cannot fence this writer. */
     private final boolean conditional;
@@ -51,10 +50,10 @@ final class WriterClient {
     private OptionalLong generation = OptionalLong.empty();
     private long lastGeneration;
     private long openToken;
-    private long openTokenMillis;
     private long acknowledgedSequence;
     private long lastEndOffset;
     private boolean writable = true;
+    private boolean removalRequested;
 
     WriterClient(RunContext run, RequestRouter router, long segmentId) {
         this.router = router;
@@ -63,9 +62,7 @@ final class WriterClient {
         history = run.history();
         choices = run.choices();
         containerId = SimulatedCluster.getContainerId(segmentId);
-        openMillis = simulation.getTimeMillis();
         conditional = choices.drawOneIn(2);
-        idleTimeout = run.cluster().getConfig().gc().writerIdleTimeout();
         key = new WriterKey(
                 segmentId,
                 new UUID(choices.random().nextLong(), choices.random().nextLong()));
@@ -76,6 +73,8 @@ final class WriterClient {
         while (writable && (shouldContinue.getAsBoolean() || !pending.isEmpty())) {
             if (generation.isEmpty() || choices.drawOneIn(20)) {
                 openWriter();
+            } else if (acknowledgedSequence > 0 && choices.drawOneIn(20)) {
+                resendAlteredPayload();
             } else {
                 if (shouldContinue.getAsBoolean()) {
                     generatePayloads();
@@ -84,6 +83,45 @@ final class WriterClient {
             }
             scheduler.sleep(choices.drawOneIn(100) ? choices.drawDuration(3000, 20_000) : choices.drawDuration(1, 500));
         }
+        if (writable && generation.isPresent() && choices.drawOneIn(2)) {
+            removeWriter(generation.getAsLong());
+        }
+    }
+
+    /** Delayed copies of this writer's requests may follow, and must apply nothing. */
+    private void removeWriter(long currentGeneration) {
+        removalRequested = true;
+        var response = router.sendRequest(containerId, "remove-writer", context -> {
+            try {
+                return context.callContainer(container -> container.removeWriter(key, currentGeneration));
+            } catch (ContainerException failure) {
+                if (failure.getCode() == ErrorCode.WRITER_FENCED || failure.getCode() == ErrorCode.SEGMENT_NOT_FOUND) {
+                    return false;
+                }
+                throw failure;
+            }
+        });
+        if (RequestRouter.awaitResponse(scheduler, response, TIMEOUT).orElse(false)) {
+            history.getRarePaths().add(RarePath.WRITER_REMOVED);
+        }
+    }
+
+    private void resendAlteredPayload() {
+        // No original has this length.
+        var altered = new Payload(key, acknowledgedSequence, 2000, 0, simulation.getTimeMillis());
+        Append append = buildAppend(altered);
+        var response = router.sendRequest(containerId, "append", context -> {
+            switch (context.callContainer(container -> container.append(List.of(append), () -> {}))
+                    .getFirst()) {
+                case Outcome.Success<Long> _ -> history.addEvent(new AlteredResendAcknowledged(altered));
+                case Outcome.Failure<Long> failure
+                when failure.code() == ErrorCode.RESEND_MISMATCH ->
+                    history.getRarePaths().add(RarePath.ALTERED_RESEND_REFUSED);
+                case Outcome.Failure<Long> _ -> {}
+            }
+            return altered;
+        });
+        RequestRouter.awaitResponse(scheduler, response, TIMEOUT);
     }
 
     private void openWriter() {
@@ -91,33 +129,24 @@ final class WriterClient {
         long minSequence = acknowledgedSequence;
         var opening = new WriterOpening(key, conditional ? OptionalLong.of(lastGeneration) : OptionalLong.empty());
         long sentToken = conditional ? lastGeneration + 1 : 0;
-        if (sentToken != openToken) {
-            openToken = sentToken;
-            openTokenMillis = simulation.getTimeMillis();
-        }
+        openToken = sentToken;
         var response = router.sendRequest(containerId, "open-writer", context -> {
             Outcome<OpenedWriter> outcome = context.callContainer(
                             container -> container.openWritersConditionally(List.of(opening), sentToken))
                     .getFirst();
-            if (showsExpiry(outcome, sentToken)
-                    || (outcome instanceof Outcome.Success<OpenedWriter>(OpenedWriter opened)
-                            && opened.lastSequence() < minSequence)) {
-                recordExpiry(context);
-            } else if (sentToken == openToken
-                    && outcome instanceof Outcome.Failure<OpenedWriter> failure
-                    && failure.code() == ErrorCode.VERSION_MISMATCH) {
-                history.addEvent(
-                        new OpenTokenLost(key, openTokenMillis, simulation.getTimeMillis() - idleTimeout.toMillis()));
+            boolean stateLost = switch (outcome) {
+                case Outcome.Success<OpenedWriter>(OpenedWriter opened) -> opened.lastSequence() < minSequence;
+                case Outcome.Failure<OpenedWriter> failure ->
+                    failure.code() == ErrorCode.VERSION_MISMATCH && sentToken == openToken;
+            };
+            if (stateLost) {
+                recordLostState(outcome);
             }
             return outcome;
         });
         RequestRouter.awaitResponse(scheduler, response, TIMEOUT).ifPresent(outcome -> {
             switch (outcome) {
                 case Outcome.Success<OpenedWriter>(OpenedWriter opened) -> {
-                    if (opened.lastSequence() == 0 && acknowledgedSequence + pending.size() > 0) {
-                        // Either no append was applied, or the row has expired.
-                        abandonWriter();
-                    }
                     lastGeneration = opened.generation();
                     generation = OptionalLong.of(lastGeneration);
                     // Later sequences get new content, so an append of a fenced generation would be detected.
@@ -128,43 +157,21 @@ final class WriterClient {
         });
     }
 
-    /** Only an expiry can fence a conditional writer, unless it has begun another open since {@code sentToken}. */
-    private boolean showsExpiry(Outcome<?> outcome, long sentToken) {
-        return outcome instanceof Outcome.Failure<?> failure
-                && switch (failure.code()) {
-                    case WRITER_NOT_FOUND -> true;
-                    case WRITER_FENCED -> conditional && sentToken == openToken;
-                    // A duplicate of an answered open may be refused; the current generation shows that the row exists.
-                    case VERSION_MISMATCH -> sentToken == openToken && failure.offset() != lastGeneration;
-                    default -> false;
-                };
+    private boolean showsLostState(Outcome.Failure<Long> failure, Payload payload, long sentToken) {
+        return switch (failure.code()) {
+            case WRITER_NOT_FOUND -> true;
+            // Only a conditional writer's own later open can fence it.
+            case WRITER_FENCED -> conditional && sentToken == openToken;
+            // A delayed duplicate may ask for an offset that this writer has since released.
+            case SEQUENCE_TOO_OLD -> payload.sequence() > acknowledgedSequence;
+            default -> false;
+        };
     }
 
-    private void abandonWriter() {
-        writable = false;
-        pending.forEach(payload -> history.addEvent(new Abandoned(key.segmentId(), payload.length())));
-    }
-
-    private void recordExpiry(RequestContext context) {
-        history.getRarePaths().add(RarePath.WRITER_EXPIRED);
-        long cutoffMillis = simulation.getTimeMillis() - idleTimeout.toMillis();
-        history.addEvent(new WriterExpired(
-                key,
-                openMillis,
-                cutoffMillis,
-                context.readSegmentInfo(key.segmentId()).startOffset()));
-    }
-
-    private void recordLostOffset(RequestContext context, Payload payload) {
-        // A delayed duplicate may ask for an offset that this writer has since released.
-        if (payload.sequence() > acknowledgedSequence) {
-            long cutoffMillis = simulation.getTimeMillis() - idleTimeout.toMillis();
-            long minEndOffset = lastEndOffset + payload.length();
-            history.addEvent(new OffsetLost(
-                    payload,
-                    cutoffMillis,
-                    minEndOffset,
-                    context.readSegmentInfo(key.segmentId()).startOffset()));
+    private void recordLostState(Outcome<?> outcome) {
+        if (!removalRequested) {
+            history.addEvent(new WriterStateLost(key, outcome));
+            writable = false;
         }
     }
 
@@ -202,18 +209,9 @@ final class WriterClient {
     }
 
     private void handleRejection(Outcome.Failure<?> failure) {
-        if (showsExpiry(failure, openToken)) {
-            abandonWriter();
-            return;
-        }
         switch (failure.code()) {
             case SEGMENT_NOT_FOUND, SEGMENT_SEALED -> writable = false;
 
-            case SEQUENCE_TOO_OLD -> {
-                history.addEvent(
-                        new Abandoned(key.segmentId(), pending.removeFirst().length()));
-                acknowledgedSequence++;
-            }
             case WRITER_FENCED -> {
                 history.getRarePaths().add(RarePath.WRITER_FENCED);
                 generation = OptionalLong.empty();
@@ -232,20 +230,19 @@ final class WriterClient {
             List<Outcome<Long>> outcomes =
                     context.callContainer(container -> container.append(appends, releasePayloads));
             for (int index = 0; index < payloads.size(); index++) {
+                Payload payload = payloads.get(index);
                 switch (outcomes.get(index)) {
                     case Outcome.Success<Long>(Long offset) ->
-                        history.addEvent(new Acknowledged(payloads.get(index), offset, context.finishSpan()));
+                        history.addEvent(new Acknowledged(payload, offset, context.finishSpan()));
                     case Outcome.Failure<Long> failure
                     when failure.code() == ErrorCode.SEGMENT_NOT_FOUND ->
                         history.addEvent(new Absent(key.segmentId(), context.finishSpan()));
                     case Outcome.Failure<Long> failure
-                    when failure.code() == ErrorCode.SEQUENCE_TOO_OLD -> recordLostOffset(context, payloads.get(index));
+                    when showsLostState(failure, payload, sentToken) -> recordLostState(failure);
                     case Outcome.Failure<Long> _ -> {}
                 }
             }
-            if (showsExpiry(outcomes.getFirst(), sentToken)) {
-                recordExpiry(context);
-            }
+
             return outcomes;
         });
     }

@@ -47,6 +47,7 @@ public final class AccessInterceptor implements ServerInterceptor {
                     .put(SegmentServiceGrpc.getSubscribeMethod().getFullMethodName(), Permission.READ)
                     .put(SegmentServiceGrpc.getCreateSegmentMethod().getFullMethodName(), Permission.WRITE)
                     .put(SegmentServiceGrpc.getOpenWriterMethod().getFullMethodName(), Permission.WRITE)
+                    .put(SegmentServiceGrpc.getRemoveWriterMethod().getFullMethodName(), Permission.WRITE)
                     .put(SegmentServiceGrpc.getAppendMethod().getFullMethodName(), Permission.WRITE)
                     .put(SegmentServiceGrpc.getSealSegmentMethod().getFullMethodName(), Permission.WRITE)
                     .put(SegmentServiceGrpc.getTruncateSegmentMethod().getFullMethodName(), Permission.ADMINISTER)

@@ -10,6 +10,7 @@ import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.CreateSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
@@ -25,6 +26,8 @@ import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
 import io.epochstore.protocol.v1.PingRequest;
 import io.epochstore.protocol.v1.PingResponse;
+import io.epochstore.protocol.v1.RemoveWriterRequest;
+import io.epochstore.protocol.v1.RemoveWriterResponse;
 import io.epochstore.protocol.v1.RetentionLimits;
 import io.epochstore.protocol.v1.SealSegmentRequest;
 import io.epochstore.protocol.v1.SegmentDescription;
@@ -194,6 +197,17 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     @Override
     public void ping(PingRequest request, StreamObserver<PingResponse> responses) {
         completeCall(responses, PingResponse.getDefaultInstance());
+    }
+
+    @Override
+    public void removeWriter(RemoveWriterRequest request, StreamObserver<RemoveWriterResponse> responses) {
+        var key = new WriterKey(request.getSegmentId(), request.getWriterIdHigh(), request.getWriterIdLow());
+        serveUnaryCall(
+                getContainerOfSegment(key.segmentId()),
+                container -> container.removeWriter(key, request.getGeneration()),
+                _ -> RemoveWriterResponse.getDefaultInstance(),
+                error -> RemoveWriterResponse.newBuilder().setError(error).build(),
+                responses);
     }
 
     private void respondWithSegment(

@@ -51,6 +51,7 @@ public final class Errors {
             case OFFSET_TRUNCATED -> ErrorReason.OFFSET_TRUNCATED;
             case OFFSET_OUT_OF_RANGE -> ErrorReason.OFFSET_OUT_OF_RANGE;
             case OFFSET_MISMATCH -> ErrorReason.OFFSET_MISMATCH;
+            case RESEND_MISMATCH -> ErrorReason.RESEND_MISMATCH;
             case SEQUENCE_GAP -> ErrorReason.SEQUENCE_GAP;
             case VERSION_MISMATCH -> ErrorReason.VERSION_MISMATCH;
             case ACCESS_DENIED -> ErrorReason.ACCESS_DENIED;

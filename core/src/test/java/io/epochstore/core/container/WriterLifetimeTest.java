@@ -1,0 +1,141 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Append;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.OpenedWriter;
+import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.WriterOpening;
+import io.epochstore.core.container.TestCluster.Writer;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WriterLifetimeTest {
+    @Test
+    void idleWriterWithTruncatedAppendsKeepsItsSequenceAndGeneration() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, "one"));
+            cluster.await(first.truncateSegment(writer.segmentId(), 3));
+            cluster.await(first.collectNow());
+            first.close();
+            cluster.sleepMillis(Duration.ofDays(1000).toMillis());
+            cluster.openContainer("b");
+            cluster.sleepMillis(Duration.ofHours(2).toMillis());
+
+            Container last = cluster.openContainer("c");
+            assertThat(cluster.append(last, writer.newAppend(1, "one"))).isZero();
+            assertThat(cluster.append(last, writer.newAppend(2, "two"))).isEqualTo(3);
+            Writer reopened = cluster.openWriter(last, writer.segmentId(), writer.writerId());
+            assertThat(cluster.append(last, reopened.newAppend(1, "one"))).isZero();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resendWithAnotherLengthOrChecksumIsRefused(boolean checkpointed) {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "one"));
+            cluster.append(container, writer.newAppend(2, "two"));
+            if (checkpointed) {
+                cluster.await(container.checkpointNow());
+            }
+
+            for (String payload : List.of("two", "longer")) {
+                cluster.assertFailure(
+                        ErrorCode.RESEND_MISMATCH, cluster.startAppend(container, writer.newAppend(1, payload)));
+            }
+            assertThat(cluster.append(container, writer.newAppend(2, "two"))).isEqualTo(3);
+            assertThat(cluster.readAll(container, writer)).isEqualTo("onetwo");
+        });
+    }
+
+    @Test
+    void twoOpeningsOfOneWriterInOneRequestNeverShareAGeneration() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            var key = new WriterKey(cluster.createSegment(container, "truck").segmentId(), new UUID(7, 7));
+            var opening = new WriterOpening(key, OptionalLong.of(0));
+
+            var outcomes = cluster.await(container.openWritersConditionally(List.of(opening, opening), 42));
+            assertThat(outcomes.getFirst()).isInstanceOf(Outcome.Success.class);
+            assertThat(((Outcome.Failure<OpenedWriter>) outcomes.getLast()).code())
+                    .isEqualTo(ErrorCode.VERSION_MISMATCH);
+            assertThat(cluster.await(container.openWritersConditionally(List.of(opening, opening), 42)))
+                    .isEqualTo(outcomes);
+
+            var unconditional = cluster.await(container.openWriters(List.of(key, key), 43));
+            assertThat(unconditional.getLast().getOrThrow().generation())
+                    .isGreaterThan(unconditional.getFirst().getOrThrow().generation());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delayedRequestsOfARemovedWriterApplyNothing(boolean checkpointed) {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            var key = new WriterKey(writer.segmentId(), writer.writerId());
+            cluster.append(first, writer.newAppend(1, "one"));
+            cluster.await(first.checkpointNow());
+            assertThat(cluster.await(first.removeWriter(key, writer.generation())))
+                    .isTrue();
+            if (checkpointed) {
+                cluster.await(first.checkpointNow());
+            }
+
+            Container second = cluster.openContainer("b");
+            assertThat(cluster.await(second.removeWriter(key, writer.generation())))
+                    .isFalse();
+            cluster.assertFailure(ErrorCode.WRITER_NOT_FOUND, cluster.startAppend(second, writer.newAppend(1, "one")));
+            cluster.openWriter(second, writer.segmentId(), writer.writerId());
+            cluster.await(second.checkpointNow());
+            cluster.assertFailure(ErrorCode.WRITER_FENCED, cluster.startAppend(second, writer.newAppend(1, "one")));
+            cluster.assertFailure(ErrorCode.WRITER_FENCED, second.removeWriter(key, writer.generation()));
+            assertThat(cluster.readAll(second, writer)).isEqualTo("one");
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void writerWhoseAcknowledgedAppendWasLostGetsAnErrorAndOthersContinue(int lostChunkCount) {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer other = cluster.createSegment(first, "truck");
+            Writer writer = cluster.openWriter(first, other.segmentId(), new UUID(7, 7));
+            cluster.append(first, writer.newAppend(1, "lost"));
+            first.close();
+            for (int count = 0; count < lostChunkCount; count++) {
+                cluster.getObjects().remove(cluster.findKeys("/log/").getLast());
+            }
+
+            Container second = cluster.openContainer("b");
+            Append next = writer.newAppend(2, "next");
+            var acknowledging = new Append(
+                    writer.segmentId(),
+                    writer.writerId(),
+                    next.generation(),
+                    2,
+                    1,
+                    Append.ANY_OFFSET,
+                    next.crc32c(),
+                    next.buffer());
+            cluster.assertFailure(ErrorCode.DATA_CORRUPTED, cluster.startAppend(second, acknowledging));
+            assertThat(cluster.append(second, other.newAppend(1, "other"))).isZero();
+        });
+    }
+}
