@@ -4,7 +4,6 @@ import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Environment;
-import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.assignment.CuratorSession;
@@ -53,7 +52,6 @@ public final class Node implements AutoCloseable {
         this.server = new RpcServer(
                 config.bindAddress(), config.security(), config.limits(), clusterId, eventLoops, allocator);
         Environment environment = SystemEnvironment.create(eventLoops);
-        Scheduler scheduler = environment.scheduler();
         this.warmUp = WarmUp.startWarmUp(environment, buckets, allocator);
         this.self = config.createMember(server.resolvePort(), environment.random());
 
