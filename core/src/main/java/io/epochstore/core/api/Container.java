@@ -13,7 +13,10 @@ public interface Container extends SegmentStore {
     /** Caches what {@link #open} will read, while the old owner still serves. Writes nothing; may be repeated. */
     CompletableFuture<Void> prefetch(TakeoverHint hint);
 
-    /** Takes the container over. On failure the instance terminates, and {@link #getTermination()} has the reason. */
+    /**
+     * Takes the container over. While it is {@link ContainerStatus.State#DAMAGED}, the result stays incomplete and requests
+     * are refused. On any other failure the instance terminates, and {@link #getTermination()} has the reason.
+     */
     CompletableFuture<ContainerStatus> open(TakeoverHint hint);
 
     /** Finishes the operations that have a log slot, seals the epoch, terminates and returns the successor's hint. */

@@ -8,7 +8,21 @@ import java.time.Duration;
  * @param hint the current epoch and its journal and log positions
  */
 public record ContainerStatus(
-        int containerId, State state, TakeoverHint hint, Load load, Backlog backlog, TakeoverCost takeover) {
+        int containerId,
+        State state,
+        TakeoverHint hint,
+        Load load,
+        Backlog backlog,
+        TakeoverCost takeover,
+        Damage damage) {
+    /**
+     * Returns whether metadata is lost, which no other node could read either. The instance then is {@link State#DAMAGED},
+     * or keeps {@link State#SERVING} the requests that do not need that metadata.
+     */
+    public boolean isDamaged() {
+        return damage.findMetadataObject().isPresent();
+    }
+
     /** Returns the current epoch, or 0 before the container has opened. */
     public long epoch() {
         return hint.epoch();
@@ -18,6 +32,8 @@ public record ContainerStatus(
     public enum State {
         NEW,
         OPENING,
+        /** The takeover needs a damaged object. It has created no epoch, and is repeated until it succeeds. */
+        DAMAGED,
         SERVING,
         HANDING_OFF,
         TERMINATED

@@ -33,6 +33,8 @@ public enum ErrorCode {
     ACCESS_DENIED,
     /** A memory or queue limit is reached: retry after a backoff. */
     OVERLOADED,
+    /** An object that the request needs is unreadable, but may become readable: retry after a backoff. */
+    UNAVAILABLE,
     /** This instance does not serve the container: retry at the current owner. */
     NOT_OWNER,
     /** The container stopped while the request was in the log pipeline: retry at the current owner. */

@@ -67,7 +67,8 @@ public final class KeyClassifier {
         return switch (key) {
             case EpochKey _ -> KeyStatus.PERMANENT;
             case JournalKey slot -> slot.epoch() == journal.epoch() ? KeyStatus.LIVE : classifyDeadSlot(slot);
-            case LogKey slot -> journal.isLiveLog(slot) ? KeyStatus.LIVE : classifyDeadSlot(slot);
+            case LogKey slot ->
+                journal.isLiveLog(slot) || rows.isReferenced(slot) ? KeyStatus.LIVE : classifyDeadSlot(slot);
             case TableKey table ->
                 classifyReference(
                         journal.tables().stream().anyMatch(live -> live.key().equals(table)));

@@ -52,7 +52,9 @@ final class ExtentGrouper {
             if (run.size() == CompactionJob.MAX_INPUTS || getRunBytes() >= settings.targetChunkBytes()) {
                 finishRun();
             }
-        } else if (extent.length() < settings.smallChunkBytes() && extent.startOffset() >= segmentStartOffset) {
+        } else if (!extent.isDamaged()
+                && extent.length() < settings.smallChunkBytes()
+                && extent.startOffset() >= segmentStartOffset) {
             // A partly truncated chunk is excluded: merging would carry its dead bytes forward indefinitely.
             precedingSmallChunks.addLast(extent);
         } else {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
@@ -15,6 +16,7 @@ import io.epochstore.core.layout.FencedException;
 import io.epochstore.core.segment.MemoryAccount;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.SerialExecutor;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -31,9 +33,10 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * Phase        Requests are  Next phase, and its trigger
  * NEW          queued        OPENING: open
- * OPENING      queued        SERVING: the epoch is claimed
+ * OPENING      queued        SERVING: the epoch is claimed. DAMAGED: the takeover needs a damaged object
+ * DAMAGED      refused       SERVING: the periodic takeover succeeds, after a restore of the object or a repair
  * SERVING      served        HANDING_OFF: handOff. RENEWING: the journal is full and the prefetch has ended
- * RENEWING     queued        SERVING: the log is drained and sealed, and the next epoch is claimed
+ * RENEWING     queued        SERVING: the log is drained and sealed, and the next epoch is claimed. DAMAGED: as above
  * HANDING_OFF  refused       TERMINATED: the log is drained and sealed
  * TERMINATED   refused       none
  * </pre>
@@ -44,10 +47,12 @@ import org.slf4j.LoggerFactory;
 final class ContainerLifecycle {
     private static final Logger LOG = LoggerFactory.getLogger(ContainerLifecycle.class);
     private static final int MAX_QUEUED_REQUESTS = 65_536;
+    private static final Duration DAMAGED_RETRY_DELAY = Duration.ofSeconds(2);
 
     private enum Phase {
         NEW(ContainerStatus.State.NEW),
         OPENING(ContainerStatus.State.OPENING),
+        DAMAGED(ContainerStatus.State.DAMAGED),
         SERVING(ContainerStatus.State.SERVING),
         RENEWING(ContainerStatus.State.SERVING),
         HANDING_OFF(ContainerStatus.State.HANDING_OFF),
@@ -60,7 +65,11 @@ final class ContainerLifecycle {
         }
     }
 
-    private record Request(Consumer<EpochOwner> start, Consumer<ContainerException> fail) {}
+    private record Request(Consumer<EpochOwner> start, Consumer<ContainerException> fail, boolean mutation) {
+        Request(Consumer<EpochOwner> start, Consumer<ContainerException> fail) {
+            this(start, fail, /* mutation= */ false);
+        }
+    }
 
     private final NodeResources node;
     private final int containerId;
@@ -81,6 +90,7 @@ final class ContainerLifecycle {
     // Written on the executor, and read by getStatus.
     private volatile Phase phase = Phase.NEW;
     private volatile @Nullable EpochOwner owner;
+    private volatile @Nullable BlockedTakeover blockedTakeover;
     private volatile TakeoverHint lastPosition = TakeoverHint.NONE;
     private volatile ContainerStatus.TakeoverCost takeoverCost = ContainerStatus.TakeoverCost.NONE;
 
@@ -117,7 +127,7 @@ final class ContainerLifecycle {
         executor.execute(() -> {
             if (phase == Phase.NEW) {
                 phase = Phase.OPENING;
-                continueAfter(nextScope.claim(hint), this::startServing);
+                claimEpoch(hint);
             }
         });
         return opened;
@@ -146,13 +156,15 @@ final class ContainerLifecycle {
     ContainerStatus getStatus() {
         ContainerStatus.State state = phase.reportedState;
         EpochOwner current = owner;
+        BlockedTakeover blocked = blockedTakeover;
         return new ContainerStatus(
                 containerId,
                 state,
                 current == null ? lastPosition : current.getPosition(),
                 instance.load().toLoad(),
                 current == null ? ContainerStatus.Backlog.NONE : current.getBacklog(),
-                takeoverCost);
+                takeoverCost,
+                blocked == null ? Damage.NONE : blocked.toDamage());
     }
 
     /** Applies to every retention pass that starts after this call, in any epoch. */
@@ -161,13 +173,18 @@ final class ContainerLifecycle {
     }
 
     private void dispatchCommand(Command<?> command) {
-        dispatch(new Request(current -> current.submitCommand(command), command::fail));
+        dispatch(new Request(current -> current.submitCommand(command), command::fail, /* mutation= */ true));
     }
 
     private void dispatch(Request request) {
         switch (phase) {
             case SERVING -> request.start().accept(requireNonNull(owner));
             case HANDING_OFF, TERMINATED -> request.fail().accept(refusal);
+            case DAMAGED -> {
+                BlockedTakeover blocked = requireNonNull(blockedTakeover);
+                long nowNanos = node.environment().clock().nanoTime();
+                request.fail().accept(request.mutation() ? blocked.toMutationError(nowNanos) : blocked.toQueryError());
+            }
             case NEW, OPENING, RENEWING -> {
                 if (queued.size() < MAX_QUEUED_REQUESTS) {
                     queued.add(request);
@@ -179,6 +196,37 @@ final class ContainerLifecycle {
                 }
             }
         }
+    }
+
+    private void claimEpoch(TakeoverHint hint) {
+        continueAfter(nextScope.claim(hint), this::startServing, cause -> {
+            if (cause instanceof CorruptObjectException damage && phase != Phase.TERMINATED) {
+                retryClaimLater(hint, damage);
+            } else {
+                terminateAfterFailure(cause);
+            }
+        });
+    }
+
+    private void retryClaimLater(TakeoverHint hint, CorruptObjectException damage) {
+        BlockedTakeover previous = blockedTakeover;
+        if (previous == null) {
+            LOG.error(
+                    "Container {} is damaged, and opens after a restore or a repair: {}",
+                    containerId,
+                    damage.getMessage());
+        }
+        blockedTakeover = new BlockedTakeover(
+                damage, previous == null ? node.environment().clock().nanoTime() : previous.startNanos());
+        phase = Phase.DAMAGED;
+        nextScope.cancel();
+        nextScope = new EpochScope(node, containerId);
+        dispatchQueued();
+        executor.schedule(DAMAGED_RETRY_DELAY, () -> {
+            if (phase == Phase.DAMAGED) {
+                claimEpoch(hint);
+            }
+        });
     }
 
     private void startServing(EpochScope.Claim claim) {
@@ -198,6 +246,7 @@ final class ContainerLifecycle {
         owner = newOwner;
         takeoverCost = claim.cost();
         phase = Phase.SERVING;
+        blockedTakeover = null;
         LOG.debug("Container {} serves epoch {} after {}", containerId, journal.epoch(), claim.cost());
         var _ = scope.warmUpTables(scope.openTables(journal));
 
@@ -216,10 +265,7 @@ final class ContainerLifecycle {
     private void renewEpoch(EpochOwner current) {
         continueAfter(nextScope.prefetch(current.getPosition()).exceptionally(_ -> null), _ -> {
             if (phase == Phase.SERVING) {
-                endEpoch(
-                        current,
-                        Phase.RENEWING,
-                        () -> continueAfter(nextScope.claim(lastPosition), this::startServing));
+                endEpoch(current, Phase.RENEWING, () -> claimEpoch(lastPosition));
             }
         });
     }
@@ -246,6 +292,10 @@ final class ContainerLifecycle {
     }
 
     private <T> void continueAfter(CompletableFuture<T> step, Consumer<T> nextStep) {
+        continueAfter(step, nextStep, this::terminateAfterFailure);
+    }
+
+    private <T> void continueAfter(CompletableFuture<T> step, Consumer<T> nextStep, Consumer<Throwable> onFailure) {
         Futures.addCallback(
                 step,
                 result -> executor.execute(() -> {
@@ -253,7 +303,7 @@ final class ContainerLifecycle {
                         nextStep.accept(result);
                     }
                 }),
-                cause -> executor.execute(() -> terminateAfterFailure(cause)));
+                cause -> executor.execute(() -> onFailure.accept(cause)));
     }
 
     private void onEpochFailure(EpochScope scope, Throwable cause) {

@@ -5,6 +5,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.Rereader;
 import io.epochstore.core.metadata.Counter;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.table.TableStore;
@@ -46,7 +47,10 @@ final class EpochScope {
         environment = node.environment().withScheduler(tasks);
         requests = new ScopedObjectStore(node.store(), tasks, node.deletionPacer());
         store = new ContainerStore(
-                new RetryingObjectStore(requests, environment, RetryPolicy.UNLIMITED), node.clusterId(), containerId);
+                new RetryingObjectStore(requests, environment, RetryPolicy.UNLIMITED),
+                node.clusterId(),
+                containerId,
+                Rereader.withBackoff(environment));
         tableStore =
                 new TableStore(store, tasks, node.blockCache(), node.config().table());
         takeover = new Takeover(store, environment);

@@ -5,13 +5,24 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Clock;
 import io.netty.buffer.Unpooled;
 import java.util.UUID;
+import java.util.function.Supplier;
 
 /**
  * The object store, with the identity of one container in it. Thread-safe.
  *
  * @param objects retries each create and read until the outcome is definite
  */
-public record ContainerStore(ObjectStore objects, UUID clusterId, int containerId) {
+public record ContainerStore(ObjectStore objects, UUID clusterId, int containerId, Rereader rereader) {
+    /** Creates a store with {@link Rereader#NONE}. */
+    public ContainerStore(ObjectStore objects, UUID clusterId, int containerId) {
+        this(objects, clusterId, containerId, Rereader.NONE);
+    }
+
+    /** See {@link Rereader#rereadOnFailure(Supplier)}. */
+    public <T> T rereadOnFailure(Supplier<T> read) {
+        return rereader.rereadOnFailure(read);
+    }
+
     /** Creates {@code key} with {@code content}, unless it exists. Blocks. */
     public CreateResult createObject(ChunkKey key, byte[] content) {
         return objects.create(key.format(), Unpooled.wrappedBuffer(content));

@@ -7,6 +7,7 @@ public sealed class CorruptObjectException extends RuntimeException permits Buck
     private final String key;
     private final String detail;
     private final boolean missing;
+    private volatile boolean confirmed;
 
     public CorruptObjectException(String key, String detail) {
         this(key, detail, false);
@@ -25,7 +26,12 @@ public sealed class CorruptObjectException extends RuntimeException permits Buck
 
     /** Returns the exception for an absent object; {@code detail} says why it must exist. */
     public static CorruptObjectException forMissingObject(ChunkKey key, String detail) {
-        return new CorruptObjectException(key.format(), detail, true);
+        return forMissingObject(key.format(), detail);
+    }
+
+    /** Like {@link #forMissingObject(ChunkKey, String)}, for an object that belongs to no container. */
+    public static CorruptObjectException forMissingObject(String key, String detail) {
+        return new CorruptObjectException(key, detail, true);
     }
 
     public String getKey() {
@@ -39,5 +45,14 @@ public sealed class CorruptObjectException extends RuntimeException permits Buck
 
     public boolean isMissing() {
         return missing;
+    }
+
+    /** Returns whether a {@link Rereader} has already repeated the read. */
+    boolean isConfirmed() {
+        return confirmed;
+    }
+
+    void markConfirmed() {
+        confirmed = true;
     }
 }

@@ -3,6 +3,7 @@ package io.epochstore.core.metadata;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.core.chunk.SegmentChunkFormat;
+import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.PackKey;
 import io.epochstore.core.layout.SegmentChunkKey;
 import java.util.ArrayList;
@@ -26,13 +27,13 @@ public final class ChunkReferences {
         return rows.getPacks(keys).stream().flatMap(Optional::stream).toList();
     }
 
-    /** Drops the references of {@code extents}, whose rows the caller removes, and marks each chunk that has none left. */
+    /** Drops the references of {@code extents}, whose rows the caller has removed, and marks each chunk that has none left. */
     public static void releaseExtents(MetadataBatch rows, List<ExtentRow> extents, long timeMillis) {
         Map<PackKey, List<ExtentRow>> extentsByPack = new LinkedHashMap<>();
         for (ExtentRow extent : extents) {
-            if (extent.chunk() instanceof SegmentChunkKey key) {
+            if (!extent.isLost() && extent.chunk() instanceof SegmentChunkKey key) {
                 rows.addGarbage(key, SegmentChunkFormat.computeObjectSize(key, extent.length()), timeMillis);
-            } else {
+            } else if (extent.isPacked()) {
                 extentsByPack
                         .computeIfAbsent((PackKey) extent.chunk(), _ -> new ArrayList<>())
                         .add(extent);
@@ -54,5 +55,11 @@ public final class ChunkReferences {
             }
         }
         checkState(extentsByPack.isEmpty(), "referenced packs %s have no row", extentsByPack.keySet());
+        extents.stream()
+                .filter(ExtentRow::isInLog)
+                .map(extent -> (LogKey) extent.chunk())
+                .distinct()
+                .filter(key -> !rows.isReferenced(key))
+                .forEach(key -> rows.addGarbage(key, /* sizeBytes= */ 0, timeMillis));
     }
 }

@@ -51,6 +51,7 @@ public record DecodedRow(
             case PACKS -> codec.decodePack(row);
             case GARBAGE -> codec.decodeGarbage(row);
             case EXTENTS -> codec.decodeExtent(row);
+            case DAMAGED_EXTENTS -> codec.decodeDamagedExtent(row);
         };
     }
 }

@@ -106,11 +106,17 @@ public final class MetadataBatch extends MetadataView {
     /** Adds an extent that overlaps no other. */
     public void putExtent(ExtentRow extent) {
         changes.put(RowCodec.encodeExtent(extent));
+        if (extent.isInLog()) {
+            changes.put(RowCodec.encodeNumber(RowCodec.encodeDamagedExtentKey(extent), extent.length()));
+        }
     }
 
     /** Removes a truncated extent. Compaction must use {@link #replaceExtents}: its output has the key of its last input. */
     public void deleteExtent(ExtentRow extent) {
         changes.delete(RowCodec.encodeExtentKey(extent));
+        if (extent.isInLog()) {
+            changes.delete(RowCodec.encodeDamagedExtentKey(extent));
+        }
     }
 
     /** Replaces the consecutive extents {@code inputs} with {@code output}, which covers the same bytes. */

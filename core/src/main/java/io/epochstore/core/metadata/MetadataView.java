@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.PackKey;
 import io.epochstore.core.layout.SegmentChunkKey;
 import io.epochstore.core.table.KeyBound;
@@ -198,8 +199,22 @@ public sealed class MetadataView permits MetadataBatch {
         long offset = Math.max(key.startOffset(), getProgress(segmentId).markedOffset());
         return getSegment(segmentId).isPresent()
                 && findExtent(segmentId, offset)
-                        .filter(extent -> extent.chunk().equals(key))
+                        .filter(extent -> !extent.isLost() && extent.chunk().equals(key))
                         .isPresent();
+    }
+
+    /** Returns whether a damaged extent keeps the checkpointed log chunk {@code key}. */
+    public boolean isReferenced(LogKey key) {
+        return rows.scan(
+                        Table.DAMAGED_EXTENTS.encodeKey(key.epoch(), key.offset()),
+                        Table.DAMAGED_EXTENTS.getEnd(key.epoch(), key.offset()))
+                .findFirst()
+                .isPresent();
+    }
+
+    /** Scans the extents that reference a log chunk, in log order. */
+    public Stream<DamagedExtentRow> scanDamagedExtents() {
+        return scanTable(Table.DAMAGED_EXTENTS).map(codec::decodeDamagedExtent);
     }
 
     /**

@@ -3,10 +3,10 @@ package io.epochstore.core.metadata;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.chunk.ChunkExtent;
 import io.epochstore.core.layout.BinaryReader;
 import io.epochstore.core.layout.BinaryWriter;
 import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.PackKey;
 import io.epochstore.core.layout.TaggedFields;
 import io.epochstore.core.table.KeyBound;
@@ -179,10 +179,32 @@ final class RowCodec {
             List<TimeIndex.Sample> samples = new ArrayList<>(value.readList(reader ->
                     new TimeIndex.Sample(endOffset - reader.readVarLong(), timeMillis - reader.readVarLong())));
             samples.add(new TimeIndex.Sample(endOffset, timeMillis));
-            return ExtentRow.of(
-                    new ChunkExtent(Table.decodeField(row.getKey(), 0), endOffset - length, length, chunk, position),
+            var extent = new ExtentRow(
+                    Table.decodeField(row.getKey(), 0),
+                    endOffset - length,
+                    length,
+                    chunk,
+                    position,
                     new TimeIndex(samples));
+            // The location validates the position and the key.
+            return extent.isDamaged() ? extent : ExtentRow.of(extent.getLocation(), extent.timeIndex());
         });
+    }
+
+    static byte[] encodeDamagedExtentKey(ExtentRow extent) {
+        var chunk = (LogKey) extent.chunk();
+        return Table.DAMAGED_EXTENTS.encodeKey(chunk.epoch(), chunk.offset(), extent.segmentId(), extent.startOffset());
+    }
+
+    DamagedExtentRow decodeDamagedExtent(Row row) {
+        byte[] key = row.getKey();
+        return decodeValue(
+                row,
+                value -> new DamagedExtentRow(
+                        new LogKey(containerId, Table.decodeField(key, 0), Table.decodeField(key, 1)),
+                        Table.decodeField(key, 2),
+                        Table.decodeField(key, 3),
+                        value.readVarInt()));
     }
 
     static Row encodePack(PackRow pack) {

@@ -19,7 +19,9 @@ enum Table {
     WRITERS(7),
     PACKS(8),
     GARBAGE(9),
-    EXTENTS(10);
+    EXTENTS(10),
+    /** An index of the extents that reference a log chunk, by that chunk. */
+    DAMAGED_EXTENTS(11);
 
     private final byte prefix;
 

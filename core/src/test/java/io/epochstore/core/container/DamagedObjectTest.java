@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -79,14 +81,27 @@ class DamagedObjectTest {
             byte[] content = cluster.getObjects().remove(key);
 
             Container contender = cluster.createContainer("b", TestCluster.CONTAINER_ID);
-            assertThat(cluster.assertFailure(ErrorCode.DATA_CORRUPTED, contender.open(TakeoverHint.NONE)))
+            CompletableFuture<ContainerStatus> opened = contender.open(TakeoverHint.NONE);
+            assertThat(cluster.assertFailure(ErrorCode.DATA_CORRUPTED, contender.getSegmentInfo("truck")))
                     .hasMessageContaining(key + " is missing");
-            cluster.assertFailedWith(contender, CorruptObjectException.class);
+            cluster.assertFailure(ErrorCode.UNAVAILABLE, contender.sealSegment(writer.segmentId()));
+            cluster.sleepMillis(150_000);
+            cluster.assertFailure(ErrorCode.DATA_CORRUPTED, contender.sealSegment(writer.segmentId()));
+            assertThat(contender.getStatus().state()).isEqualTo(ContainerStatus.State.DAMAGED);
+            assertThat(contender
+                            .getStatus()
+                            .damage()
+                            .findMetadataObject()
+                            .orElseThrow()
+                            .key())
+                    .isEqualTo(key);
 
             assertThat(cluster.getObjects().put(key, content))
                     .as("seal in the lost slot")
                     .isNull();
-            assertThat(cluster.readAll(cluster.openContainer("c"), writer)).isEqualTo("first-last");
+            assertThat(cluster.await(opened).epoch()).isEqualTo(2);
+            assertThat(contender.getStatus().isDamaged()).isFalse();
+            assertThat(cluster.readAll(contender, writer)).isEqualTo("first-last");
         });
     }
 
@@ -102,6 +117,7 @@ class DamagedObjectTest {
         cluster.await(other.open(TakeoverHint.NONE));
 
         Container container = cluster.createContainer("a", TestCluster.CONTAINER_ID);
+        var _ = container.open(TakeoverHint.NONE);
         for (Runnable request : listRequests(cluster, container)) {
             try {
                 request.run();
@@ -131,7 +147,7 @@ class DamagedObjectTest {
         FixtureBucket.SEGMENTS.forEach(
                 segment -> reads.add(() -> FixtureBucket.assertSegment(cluster, container, segment)));
         List<Runnable> requests = new ArrayList<>();
-        requests.add(() -> cluster.await(container.open(TakeoverHint.NONE)));
+
         requests.addAll(reads);
         requests.add(() -> cluster.await(container.compactNow()));
         requests.add(() -> cluster.await(container.collectNow()));

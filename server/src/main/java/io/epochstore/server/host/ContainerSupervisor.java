@@ -88,7 +88,20 @@ final class ContainerSupervisor {
     }
 
     boolean hasOpenFailure() {
-        return openFailure != null;
+        return openFailure != null
+                || getStatus()
+                        .filter(status -> status.state() == ContainerStatus.State.DAMAGED)
+                        .isPresent();
+    }
+
+    /** See {@link ContainerStatus#isDamaged}. */
+    boolean isDamaged() {
+        return getStatus().filter(ContainerStatus::isDamaged).isPresent();
+    }
+
+    /** Returns the status of the instance, whether or not it serves. */
+    Optional<ContainerStatus> getStatus() {
+        return getTenure().map(current -> current.getContainer().getStatus());
     }
 
     /** Applies the coordinator's current view. */

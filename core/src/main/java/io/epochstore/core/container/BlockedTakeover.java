@@ -1,0 +1,33 @@
+package io.epochstore.core.container;
+
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.Damage;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.epoch.DamageRegistry;
+import io.epochstore.core.layout.CorruptObjectException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The damaged object that prevents a takeover.
+ *
+ * @param startNanos when the first of the consecutive attempts failed
+ */
+record BlockedTakeover(CorruptObjectException failure, long startNanos) {
+    Damage toDamage() {
+        return new Damage(
+                List.of(new Damage.DamagedObject(failure.getKey(), getCause(), /* metadata= */ true)), List.of());
+    }
+
+    ContainerException toQueryError() {
+        return new ContainerException(ErrorCode.DATA_CORRUPTED, getCause());
+    }
+
+    ContainerException toMutationError(long nowNanos) {
+        return DamageRegistry.toMutationError(getCause(), Duration.ofNanos(nowNanos - startNanos));
+    }
+
+    private String getCause() {
+        return String.valueOf(failure.getMessage());
+    }
+}
