@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * finds a newer snapshot.
  */
 public final class VersionSet {
-    /** Leaves room for the record in flight, the record that queued edits share, and the seal. */
+    /** Leaves room for the record in flight, the record that queued edits share, and the seals. */
     private static final long LAST_SUBMISSION_OFFSET = Format.MAX_JOURNAL_RECORDS - 4;
 
     private final EpochContext context;
@@ -90,9 +90,19 @@ public final class VersionSet {
 
     /** Blocks until the current version contains {@code edits}. */
     void commitEdits(List<? extends JournalEdit> edits) {
-        if (edits.isEmpty()) {
-            return;
+        if (!edits.isEmpty()) {
+            commitRecord(edits);
         }
+    }
+
+    /** Blocks until a version after {@code version} is durable. Writes an empty record if there is none yet. */
+    public void ensureSuperseded(DurableVersion version) {
+        if (!whenSuperseded(version).isDone()) {
+            commitRecord(List.of());
+        }
+    }
+
+    private void commitRecord(List<? extends JournalEdit> edits) {
         // At the limit, the handoff to the next epoch has begun. It ends this wait by cancelling the task.
         CompletableFuture<JournalState> durable = journal.getState().offset() > LAST_SUBMISSION_OFFSET
                 ? new CompletableFuture<>()

@@ -49,6 +49,11 @@ record EpochMaintenanceHost(
     }
 
     @Override
+    public void ensureSuperseded(DurableVersion version) {
+        versions.ensureSuperseded(version);
+    }
+
+    @Override
     public List<SegmentChunkKey> acquireSegmentIntents(List<SegmentOffset> starts) {
         checkArgument(
                 starts.size() <= MAX_PENDING_INTENTS,

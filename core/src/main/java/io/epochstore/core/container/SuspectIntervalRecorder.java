@@ -46,6 +46,8 @@ final class SuspectIntervalRecorder {
                     // Running on the loop orders this after a closing in progress, and wakes the loop.
                     loop.runExclusively(() -> loop.commitTransaction(
                             Urgency.IMMEDIATE, transaction -> transaction.rows().openSuspectInterval(startMillis)));
+                    // Log chunks will depend on this record, and nothing may depend on the last one.
+                    host.ensureSuperseded(host.getDurableVersion());
                     context.executor().execute(() -> {
                         clock.confirmSuspectInterval();
                         onOpened.run();

@@ -3,6 +3,7 @@ package io.epochstore.core.gc;
 import io.epochstore.core.checkpoint.DurableVersion;
 import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.journal.GarbageRange;
+import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.maintenance.MaintenanceContext;
 import io.epochstore.core.maintenance.MaintenanceLoop;
 import io.epochstore.core.metadata.Counter;
@@ -14,9 +15,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes durably marked chunks, and then removes their marks. No other code deletes a chunk. Thread-safe.
+ *
+ * <p>A mark is collected only once another journal record follows the one that made it. A successor cannot detect the
+ * loss of the last record, and then references the chunks that this record marked.
  *
  * <p>After a failure, it records the confirmed deletions and backs off.
  */
@@ -39,6 +44,9 @@ public final class Collector {
 
     /** Confined to the loop. Passes over rows whose deletion failed, so that they cannot block the queue. */
     private long nextSequence;
+
+    /** Confined to the loop. A version that another journal record is known to follow. */
+    private @Nullable JournalState supersededVersion;
 
     private enum BatchResult {
         /** There were no marks. */
@@ -145,6 +153,7 @@ public final class Collector {
         DeletionBatch batch = context.host()
                 .readDurable(version ->
                         DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, settings.batchSize()));
+        confirmMarks(batch.version());
         boolean hasMoreRows = batch.rows().size() == settings.batchSize();
         PacedDeleter.Outcome outcome = deleter.deleteKeys(batch.formatKeys());
         Optional<ObjectStoreException> failure = outcome.failure();
@@ -164,6 +173,17 @@ public final class Collector {
             throw failure.get();
         }
         return full ? BatchResult.FULL : BatchResult.LAST;
+    }
+
+    /** Writes no record for marks that are already confirmed, so that failing deletions do not fill the journal. */
+    private void confirmMarks(DurableVersion version) {
+        JournalState journal = version.journal();
+        if (supersededVersion == null
+                || !supersededVersion.garbage().equals(journal.garbage())
+                || !supersededVersion.tables().equals(journal.tables())) {
+            context.host().ensureSuperseded(version);
+            supersededVersion = journal;
+        }
     }
 
     /** Measures the backlog that {@link #getBacklog} reports. Blocks. */

@@ -11,16 +11,17 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Marks that were read from one durable version. Marks are irrevocable and keys are never reused, so deleting these
- * chunks is safe at any later time, even for a fenced owner.
+ * Marks that were read from {@code version}. They are irrevocable once a later version is durable, and keys are never
+ * reused, so from then on deleting these chunks is safe at any time, even for a fenced owner.
  *
  * @param journalKeys chunks that the journal marks
  * @param rows chunks that the tables mark
  */
-record DeletionBatch(List<ChunkKey> journalKeys, List<GarbageRow> rows) {
+record DeletionBatch(DurableVersion version, List<ChunkKey> journalKeys, List<GarbageRow> rows) {
     /** Reads the journal's oldest marks, and those in the tables from {@code firstSequence} on. Blocks. */
     static DeletionBatch readMarks(DurableVersion version, int maxJournalKeys, long firstSequence, int maxRows) {
         return new DeletionBatch(
+                version,
                 version.journal().garbage().stream()
                         .flatMap(GarbageRange::streamKeys)
                         .limit(maxJournalKeys)
@@ -42,6 +43,7 @@ record DeletionBatch(List<ChunkKey> journalKeys, List<GarbageRow> rows) {
 
     DeletionBatch retainKeys(Set<String> keys) {
         return new DeletionBatch(
+                version,
                 journalKeys.stream().filter(key -> keys.contains(key.format())).toList(),
                 rows.stream().filter(row -> keys.contains(row.key().format())).toList());
     }

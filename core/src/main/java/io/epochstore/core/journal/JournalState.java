@@ -31,6 +31,9 @@ public record JournalState(
     /** The first journal slot of an epoch. */
     public static final long FIRST_SLOT = 1;
 
+    /** A journal ends with this many consecutive permanent seals, so that the loss of one leaves its owner fenced. */
+    public static final int SEAL_COUNT = 2;
+
     /** Above this many garbage ranges an owner moves marks into the tables. A stored version may have more. */
     public static final int GARBAGE_RANGE_LIMIT = 128;
 
@@ -69,8 +72,8 @@ public record JournalState(
     }
 
     /**
-     * Returns the first version of the next epoch, given that a seal follows this version in the journal. It inherits
-     * the committed log, and marks this epoch's intents, journal and fenced log slots, but not the two seals.
+     * Returns the first version of the next epoch, given that seals follow this version in the journal. It inherits
+     * the committed log, and marks this epoch's intents, journal and fenced log slots, but not the permanent seals.
      */
     public JournalState startNextEpoch(SealPosition journalSeal, SealPosition logSeal, long timeMillis) {
         return new JournalStateBuilder(this, timeMillis).buildNextEpoch(journalSeal, logSeal);

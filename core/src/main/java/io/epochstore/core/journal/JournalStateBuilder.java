@@ -92,7 +92,7 @@ final class JournalStateBuilder {
         }
         intents.forEach(key -> markRange(key, 1, 0));
         markSlots(ObjectKind.JOURNAL, JournalState.FIRST_SLOT, base.offset());
-        markSlots(ObjectKind.JOURNAL, journalSeal.offset() + 1, journalSeal.lastFencedOffset());
+        markSlots(ObjectKind.JOURNAL, journalSeal.offset() + JournalState.SEAL_COUNT, journalSeal.lastFencedOffset());
         markSlots(ObjectKind.LOG, logSeal.offset() + 1, logSeal.lastFencedOffset());
         return new JournalState(
                 base.containerId(), base.epoch() + 1, 0, base.tables(), inheritedLog, 0, List.of(), garbage);

@@ -27,6 +27,9 @@ public interface MaintenanceHost {
     /** Returns a future that completes when a version after {@code version} is durable. */
     CompletableFuture<Void> whenSuperseded(DurableVersion version);
 
+    /** Blocks until a version after {@code version} is durable. Writes an empty journal record if there is none yet. */
+    void ensureSuperseded(DurableVersion version);
+
     /** Returns a new segment chunk key for each of {@code starts}, and blocks until their intents are durable. */
     List<SegmentChunkKey> acquireSegmentIntents(List<SegmentOffset> starts);
 

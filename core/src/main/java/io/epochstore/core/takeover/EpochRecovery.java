@@ -18,7 +18,6 @@ import io.epochstore.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -31,8 +30,7 @@ final class EpochRecovery {
 
     private final ContainerStore store;
     private final Scheduler scheduler;
-    private final UUID attemptId;
-    private final JournalState firstSnapshot;
+    private final EpochRecord epochRecord;
     private final SlotScanner<JournalRecord> journal;
     private final SlotScanner<StoredLogHeader> log;
     /** Concurrent, because the task that fills it outlives a log scan that fails. Never iterated. */
@@ -41,20 +39,23 @@ final class EpochRecovery {
     EpochRecovery(ContainerStore store, Scheduler scheduler, EpochRecord epochRecord) {
         this.store = store;
         this.scheduler = scheduler;
-        attemptId = epochRecord.attemptId();
-        firstSnapshot = epochRecord.snapshot();
-        long epoch = firstSnapshot.epoch();
+        this.epochRecord = epochRecord;
+        long epoch = epochRecord.snapshot().epoch();
         journal = new SlotScanner<>(new SlotSequence.Journal(store, epoch), scheduler, JournalState.FIRST_SLOT);
         log = new SlotScanner<>(new SlotSequence.Log(store, epoch), scheduler, 0);
     }
 
     long getEpoch() {
-        return firstSnapshot.epoch();
+        return epochRecord.snapshot().epoch();
+    }
+
+    EpochRecord getEpochRecord() {
+        return epochRecord;
     }
 
     /** Returns whether {@code hint} is evidence of this epoch's claim, and if so requires its slots from now on. */
     boolean tryApplyEvidence(TakeoverHint hint) {
-        if (hint.epoch() != getEpoch() || !attemptId.equals(hint.attemptId())) {
+        if (hint.epoch() != getEpoch() || !epochRecord.attemptId().equals(hint.attemptId())) {
             return false;
         }
         // Nothing depends on the last journal record, so its loss need not stop the container.
@@ -147,7 +148,7 @@ final class EpochRecovery {
     }
 
     private JournalState replayJournal() {
-        JournalState state = firstSnapshot;
+        JournalState state = epochRecord.snapshot();
         for (Map.Entry<Long, JournalRecord> slot :
                 journal.getCommittedContents().entrySet()) {
             var key = new JournalKey(store.containerId(), getEpoch(), slot.getKey());

@@ -52,13 +52,18 @@ final class EpochSearch {
                 knownEpoch = hint.epoch();
             }
         }
-        long epoch = searchAbove(knownEpoch);
-        Optional<EpochRecord> found =
-                readCandidate(epoch, () -> EpochRecord.read(store, epoch)).epochRecord();
-        if (found.isEmpty() && epoch >= Format.FIRST_EPOCH) {
-            throw CorruptObjectException.forMissingObject(getKey(epoch), "an earlier read found it present");
+        while (true) {
+            long epoch = searchAbove(knownEpoch);
+            Candidate found = readCandidate(epoch, () -> EpochRecord.read(store, epoch));
+            if (found.latest()) {
+                if (found.epochRecord().isEmpty() && epoch >= Format.FIRST_EPOCH) {
+                    throw CorruptObjectException.forMissingObject(getKey(epoch), "an earlier read found it present");
+                }
+                return found.epochRecord();
+            }
+            // The next record is new, was hidden by a wrong 404, or is lost below a later one.
+            knownEpoch = epoch + 1;
         }
-        return found;
     }
 
     /**
@@ -75,7 +80,7 @@ final class EpochSearch {
                 new JournalKey(store.containerId(), epoch + 1, JournalState.FIRST_SLOT),
                 new LogKey(store.containerId(), epoch + 1, 0));
         int firstPresent = probeKeys(evidence).indexOf(true);
-        if (firstPresent > 0 && !store.isSuperseded(epoch)) {
+        if (firstPresent >= 0 && !(evidence.get(firstPresent) instanceof EpochKey) && !store.isSuperseded(epoch)) {
             throw CorruptObjectException.forMissingObject(
                     nextRecord, evidence.get(firstPresent) + " was written after it");
         }
@@ -91,18 +96,30 @@ final class EpochSearch {
         if (!isPlausible(hint.epoch())) {
             return Optional.empty();
         }
-        Optional<EpochRecord> stored = EpochRecord.read(store, hint.epoch());
-        if (hint.isEvidence()
-                && stored.filter(found -> found.attemptId().equals(hint.attemptId()))
-                        .isEmpty()) {
+        Optional<EpochRecord> stored;
+        try {
+            stored = EpochRecord.read(store, hint.epoch());
+            if (stored.isEmpty() && hint.isEvidence()) {
+                throw new BucketBehindException(getKey(hint.epoch()), describeEvidence(hint));
+            }
+        } catch (CorruptObjectException damage) {
+            // Recovery needs only the latest record.
+            if (store.isSuperseded(hint.epoch())) {
+                return Optional.empty();
+            }
+            throw damage;
+        }
+        if (hint.isEvidence() && !stored.orElseThrow().attemptId().equals(hint.attemptId())) {
             throw new BucketBehindException(
                     getKey(hint.epoch()),
-                    "an owner reported its claim with attempt id " + hint.attemptId()
-                            + stored.map(found ->
-                                            ", but the stored one is " + found.attemptId() + " of " + found.ownerId())
-                                    .orElse(""));
+                    describeEvidence(hint) + ", but the store holds "
+                            + stored.orElseThrow().getClaim());
         }
         return stored;
+    }
+
+    private static String describeEvidence(TakeoverHint hint) {
+        return "an owner reported its claim with attempt id " + hint.attemptId();
     }
 
     private static boolean isPlausible(long hintEpoch) {

@@ -105,11 +105,11 @@ final class SlotScanner<T> {
         rereadProvenSlots();
     }
 
-    /** Reads the slots up to {@code hintOffset} in one round, without probes, and returns whether they end in a seal. */
+    /** Reads the slots up to the seals at {@code hintOffset} in one round, and returns whether the end is sealed. */
     boolean scanToSeal(long hintOffset) {
         long origin = clampHint(hintOffset);
-        readSlots(chooseReplayRange(origin, origin));
-        return isSealed(findFirstUnwritten());
+        readSlots(chooseReplayRange(origin, origin + sequence.getSealCount() - 1));
+        return hasEndSealsAt(findFirstUnwritten());
     }
 
     /** Reads the slots below {@code hintOffset} in one round, without probes, and returns whether all are written. */
@@ -161,6 +161,11 @@ final class SlotScanner<T> {
 
     boolean isSealed(long offset) {
         return seals.contains(offset);
+    }
+
+    /** Returns whether as many seals as end the sequence start at {@code offset}. */
+    boolean hasEndSealsAt(long offset) {
+        return LongStream.range(offset, offset + sequence.getSealCount()).allMatch(this::isSealed);
     }
 
     boolean isOccupied(long offset) {

@@ -26,8 +26,8 @@ final class SlotSealer {
     }
 
     /**
-     * Blocks until {@code scanner}, which must have scanned, has observed a seal and owner content in every needed slot
-     * below it.
+     * Blocks until {@code scanner}, which must have scanned, has observed the seals that end its sequence, and owner
+     * content in every needed slot below them.
      *
      * <p>The first attempt assumes a stopped owner. A contender that went on slot by slot would lose every race to a
      * pipelined writer, so each later attempt seals, in parallel, a range that reaches beyond the owner's window and is
@@ -37,8 +37,10 @@ final class SlotSealer {
         SlotSequence<T> sequence = scanner.getSequence();
         int minDistance = Math.max(sequence.getWindow(), sequence.getProbeDistance());
         int distance = 0;
-        while (!scanner.isSealed(scanner.getEndOffset())) {
-            List<Long> offsets = LongStream.rangeClosed(scanner.getEndOffset(), scanner.getTailOffset() + distance)
+        while (!scanner.hasEndSealsAt(scanner.getEndOffset())) {
+            long endOffset = scanner.getEndOffset();
+            List<Long> offsets = LongStream.range(
+                            endOffset, scanner.getTailOffset() + distance + sequence.getSealCount())
                     .filter(offset -> !scanner.isOccupied(offset))
                     .boxed()
                     .toList();
@@ -49,7 +51,7 @@ final class SlotSealer {
                             "slot-seal",
                             Probes.MAX_CONCURRENCY,
                             offsets,
-                            offset -> sealOrRead(sequence, offset)));
+                            offset -> sealOrRead(sequence, offset, offset == endOffset)));
             distance = Math.clamp(2L * distance, minDistance, MAX_SEAL_DISTANCE);
         }
         long sealOffset = scanner.getEndOffset();
@@ -57,9 +59,13 @@ final class SlotSealer {
                 sealOffset, Math.max(sealOffset + sequence.getWindow() - 1, scanner.getHighestSealOffset()));
     }
 
-    private <T> Slot<T> sealOrRead(SlotSequence<T> sequence, long offset) {
+    private <T> Slot<T> sealOrRead(SlotSequence<T> sequence, long offset, boolean followsContent) {
         SystemChunkKey key = sequence.getKey(offset);
-        if (store.createObject(key, Envelope.encodeSeal(store.clusterId(), key)) == CreateResult.CREATED) {
+        // If this contender stops before its claim, an end seal lets the next one detect the loss of the last slot.
+        byte[] seal = followsContent && sequence.needsLastSlot()
+                ? Envelope.encodeOwnerSeal(store.clusterId(), key)
+                : Envelope.encodeSeal(store.clusterId(), key);
+        if (store.createObject(key, seal) == CreateResult.CREATED) {
             return new Slot.Sealed<>(0);
         }
         Slot<T> slot = sequence.readSlot(offset);

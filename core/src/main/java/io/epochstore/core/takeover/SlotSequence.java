@@ -1,6 +1,7 @@
 package io.epochstore.core.takeover;
 
 import io.epochstore.core.journal.JournalRecord;
+import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.JournalKey;
@@ -20,6 +21,12 @@ sealed interface SlotSequence<T> {
 
     /** Returns how many slots, from the lowest uncommitted one, the owner may be writing. */
     int getWindow();
+
+    /** Returns how many consecutive seals end the sequence. */
+    int getSealCount();
+
+    /** Returns whether the loss of the last committed slot loses acknowledged operations. */
+    boolean needsLastSlot();
 
     /** Returns how many consecutive slots above a free slot are read before it is taken for the end. */
     int getProbeDistance();
@@ -48,6 +55,16 @@ sealed interface SlotSequence<T> {
         @Override
         public int getWindow() {
             return 1;
+        }
+
+        @Override
+        public int getSealCount() {
+            return JournalState.SEAL_COUNT;
+        }
+
+        @Override
+        public boolean needsLastSlot() {
+            return false;
         }
 
         @Override
@@ -87,6 +104,16 @@ sealed interface SlotSequence<T> {
         @Override
         public int getWindow() {
             return Format.LOG_WINDOW;
+        }
+
+        @Override
+        public int getSealCount() {
+            return 1;
+        }
+
+        @Override
+        public boolean needsLastSlot() {
+            return true;
         }
 
         @Override

@@ -19,7 +19,9 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -65,15 +67,19 @@ public final class Takeover {
      * @param position the owner's epoch and its lowest uncommitted journal and log slots
      */
     public static void sealOwnEpoch(ContainerStore store, Scheduler scheduler, TakeoverHint position) {
-        List<SystemChunkKey> keys = List.of(
-                new JournalKey(store.containerId(), position.epoch(), position.journalOffset()),
-                new LogKey(store.containerId(), position.epoch(), position.logOffset()));
+        var journalEnd = new JournalKey(store.containerId(), position.epoch(), position.journalOffset());
+        var logEnd = new LogKey(store.containerId(), position.epoch(), position.logOffset());
+        SystemChunkKey secondJournalSeal = journalEnd.withOffset(journalEnd.offset() + 1);
+        List<Map.Entry<SystemChunkKey, byte[]>> seals = List.of(
+                Map.entry(journalEnd, Envelope.encodeOwnerSeal(store.clusterId(), journalEnd)),
+                Map.entry(secondJournalSeal, Envelope.encodeSeal(store.clusterId(), secondJournalSeal)),
+                Map.entry(logEnd, Envelope.encodeOwnerSeal(store.clusterId(), logEnd)));
         Parallel.forEach(
                 scheduler,
                 "self-seal",
-                keys.size(),
-                keys,
-                key -> store.createObject(key, Envelope.encodeOwnerSeal(store.clusterId(), key)));
+                seals.size(),
+                seals,
+                seal -> store.createObject(seal.getKey(), seal.getValue()));
     }
 
     /**
@@ -85,6 +91,29 @@ public final class Takeover {
      * @throws IncompatibleStoreException if the latest epoch has an unsupported format version; nothing is sealed then
      */
     public RecoveredState claim(String ownerId, TakeoverHint hint) {
+        return claimAfter(sealLatestEpoch(hint), ownerId, Duration.ZERO);
+    }
+
+    /**
+     * Like {@link #claim}, for a repair. For {@code duration}, by the store's clock, every claim of the next epoch except
+     * {@link #claimRebuilt} fails with a {@link CorruptObjectException}. Safety does not depend on that.
+     */
+    public RecoveredState claimReserved(String ownerId, Duration duration) {
+        return claimAfter(sealLatestEpoch(TakeoverHint.NONE), ownerId, duration);
+    }
+
+    /**
+     * Claims the epoch of {@code snapshot}, which a repair has built. The caller has already occupied the {@link
+     * JournalState#SEAL_COUNT} journal slots from {@code previousJournalEnd} and the log slot {@code previousLogEnd}.
+     *
+     * @throws FencedException if another contender claimed that epoch
+     */
+    public void claimRebuilt(String ownerId, long previousJournalEnd, long previousLogEnd, JournalState snapshot) {
+        createRecord(new EpochRecord(ownerId, generateAttemptId(), previousJournalEnd, previousLogEnd, snapshot));
+    }
+
+    /** Returns null if the container has never had an owner. */
+    private @Nullable SealedEpoch sealLatestEpoch(TakeoverHint hint) {
         EpochRecovery recovery = prefetched;
         prefetched = null;
         if (recovery != null && hint.epoch() <= recovery.getEpoch()) {
@@ -93,12 +122,12 @@ public final class Takeover {
                     scheduler.fork("epoch-confirm", () -> epochs.isLatest(recovery.getEpoch()));
             boolean sealsObserved = recovery.scanToSeals(hint);
             if (scheduler.await(latest)) {
-                return claimNextEpoch(ownerId, sealEpoch(recovery, hint, sealsObserved));
+                return sealEpoch(recovery, hint, sealsObserved);
             }
         }
         return openLatestEpoch(hint)
-                .map(latest -> claimNextEpoch(ownerId, sealEpoch(latest, hint, false)))
-                .orElseGet(() -> claimFirstEpoch(ownerId));
+                .map(latest -> sealEpoch(latest, hint, false))
+                .orElse(null);
     }
 
     /**
@@ -195,6 +224,13 @@ public final class Takeover {
     }
 
     private SealedEpoch sealEpoch(EpochRecovery recovery, TakeoverHint hint, boolean sealsObserved) {
+        EpochRecord latest = recovery.getEpochRecord();
+        if (latest.reservedUntilMillis() != 0
+                && store.getTimeMillis(environment.clock()) < latest.reservedUntilMillis()) {
+            throw new CorruptObjectException(
+                    latest.getKey(),
+                    "a repair reserves the container until " + Instant.ofEpochMilli(latest.reservedUntilMillis()));
+        }
         try {
             long startNanos = environment.clock().nanoTime();
             SealedEpoch sealedEpoch = recovery.seal(hint, sealsObserved);
@@ -215,24 +251,25 @@ public final class Takeover {
         }
     }
 
-    private RecoveredState claimFirstEpoch(String ownerId) {
-        JournalState snapshot = JournalState.createInitial(store.containerId());
-        createRecord(new EpochRecord(ownerId, generateAttemptId(), 0, 0, snapshot));
-        return new RecoveredState(snapshot, List.of());
-    }
-
-    private RecoveredState claimNextEpoch(String ownerId, SealedEpoch previous) {
+    private RecoveredState claimAfter(@Nullable SealedEpoch previous, String ownerId, Duration reservation) {
         long timeMillis = store.getTimeMillis(environment.clock());
-        JournalState snapshot =
-                previous.state().journal().startNextEpoch(previous.journalSeal(), previous.logSeal(), timeMillis);
-        createRecord(new EpochRecord(
+        long reservedUntilMillis = reservation.isZero() ? 0 : timeMillis + reservation.toMillis();
+        if (previous == null) {
+            JournalState snapshot = JournalState.createInitial(store.containerId());
+            createRecord(
+                    new EpochRecord(ownerId, generateAttemptId(), 0, 0, snapshot).withReservation(reservedUntilMillis));
+            return new RecoveredState(snapshot, List.of());
+        }
+        RecoveredState state = previous.state();
+        JournalState snapshot = state.journal().startNextEpoch(previous.journalSeal(), previous.logSeal(), timeMillis);
+        var epochRecord = new EpochRecord(
                 ownerId,
                 generateAttemptId(),
                 previous.journalSeal().offset(),
                 previous.logSeal().offset(),
-                snapshot));
-        return new RecoveredState(
-                snapshot, previous.state().liveLog(), previous.state().logStart());
+                snapshot);
+        createRecord(epochRecord.withReservation(reservedUntilMillis));
+        return new RecoveredState(snapshot, state.liveLog(), state.logStart());
     }
 
     private void createRecord(EpochRecord epochRecord) {

@@ -58,7 +58,7 @@ class AuditTest {
             Container second = cluster.openContainer("b");
             cluster.await(second.collectNow());
             List<String> seals = findSlots(cluster, 1);
-            assertThat(seals).hasSize(2);
+            assertThat(seals).hasSize(3);
             List<String> orphans = List.of(
                     "c3/E1/log/O0",
                     "c3/E1/log/O900",

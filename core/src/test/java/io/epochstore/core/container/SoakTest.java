@@ -99,7 +99,7 @@ class SoakTest {
         return new Sample(
                 cluster.findKeys("/pack/").size(),
                 cluster.findKeys("/table/").size(),
-                cluster.findKeys("/journal/").size() - fencedEpochCount,
+                cluster.findKeys("/journal/").size() - 2 * fencedEpochCount,
                 cluster.findKeys("/log/").size() - fencedEpochCount,
                 cluster.findKeys("/segment/").size(),
                 container.getStatus().backlog().gc().oldestGarbageAgeMillis());

@@ -66,8 +66,8 @@ class StoredFormatTest {
         assertThat(ClusterRecord.load(List.of(objects)))
                 .isEqualTo(new ClusterRecord(SampleObjects.CLUSTER_ID, 256, List.of("bucket")));
         ContainerStore store = SampleObjects.openStore(objects);
-        assertEpochs(store);
         assertSlots(expected, store, formatVersion);
+        assertEpochs(store, formatVersion);
         new Simulation(0).run(environment -> {
             byte[] table = objects.getObjects().get(expected.getTableKey().format());
             TableView view = SampleObjects.openTables(store, environment.scheduler())
@@ -81,11 +81,16 @@ class StoredFormatTest {
         });
     }
 
-    private static void assertEpochs(ContainerStore store) {
+    private static void assertEpochs(ContainerStore store, int formatVersion) {
         EpochRecord second = EpochRecord.read(store, 2).orElseThrow();
         var ownerSeal = new JournalKey(store.containerId(), 1, 1);
         assertThat(second.ownerId()).isEqualTo("node-2");
-        assertThat(second.getPermanentSeals()).containsExactly(ownerSeal, new LogKey(store.containerId(), 1, 0));
+        var logSeal = new LogKey(store.containerId(), 1, 0);
+        assertThat(second.getPermanentSeals())
+                .isEqualTo(
+                        formatVersion == 1
+                                ? List.of(ownerSeal, logSeal)
+                                : List.of(ownerSeal, ownerSeal.withOffset(2), logSeal));
         assertThat(JournalRecord.readSlot(store, ownerSeal)).isEqualTo(new Slot.Sealed<JournalRecord>(1));
         assertThat(JournalRecord.readSlot(store, new JournalKey(store.containerId(), 2, 1)))
                 .isEqualTo(new Slot.Sealed<JournalRecord>(0));

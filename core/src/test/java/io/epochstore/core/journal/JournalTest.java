@@ -42,12 +42,12 @@ class JournalTest {
     @Test
     void takeoverMarksIntentsJournalAndFencedSlotsButNotTheSeals() {
         JournalState next = applyEdits(INITIAL, new AddIntent(PACK))
-                .startNextEpoch(new SealPosition(2, 3), new SealPosition(4, 6), 0);
+                .startNextEpoch(new SealPosition(2, 4), new SealPosition(4, 6), 0);
         assertThat(next.intents()).isEmpty();
         assertThat(next.inheritedLog()).containsExactly(new LogRange(1, 0, 4));
         assertThat(listMarkedKeys(next))
                 .containsExactly(
-                        "c0/E1/pack/O0", "c0/E1/journal/O1", "c0/E1/journal/O3", "c0/E1/log/O5", "c0/E1/log/O6");
+                        "c0/E1/pack/O0", "c0/E1/journal/O1", "c0/E1/journal/O4", "c0/E1/log/O5", "c0/E1/log/O6");
     }
 
     @Property

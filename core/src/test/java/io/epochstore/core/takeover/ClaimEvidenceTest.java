@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ClaimEvidenceTest {
@@ -88,6 +89,27 @@ class ClaimEvidenceTest {
             fixture.deleteObject(TakeoverFixture.getJournalKey(1, 2));
             fixture.deleteObject(TakeoverFixture.getJournalKey(1, 3));
             assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/E1/journal/O2");
+        });
+    }
+
+    @Test
+    void lostRecordBelowALaterEpochStopsNothing() {
+        runScenario(7, fixture -> {
+            List<TakeoverHint> evidence = IntStream.range(0, 12)
+                    .mapToObj(_ -> fixture.startOwner("owner").getEvidence())
+                    .toList();
+            // The search without a hint probes epochs 1 to 8, and then 16.
+            fixture.getObjects().remove("c7/epoch/E8");
+            assertThat(fixture.startNode("next")
+                            .claim(TakeoverHint.NONE)
+                            .journal()
+                            .epoch())
+                    .isEqualTo(13);
+            assertThat(fixture.startNode("last")
+                            .claim(evidence.get(7))
+                            .journal()
+                            .epoch())
+                    .isEqualTo(14);
         });
     }
 

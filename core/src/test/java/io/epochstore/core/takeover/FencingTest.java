@@ -44,7 +44,7 @@ class FencingTest {
             assertThat(zombie.getLogFailure()).hasMessageContaining("c7/E1/log/O3");
             assertThat(fixture.getObjects().keySet())
                     .filteredOn(key -> key.startsWith("c7/E1/"))
-                    .containsExactly("c7/E1/journal/O3", "c7/E1/log/O3");
+                    .containsExactly("c7/E1/journal/O3", "c7/E1/journal/O4", "c7/E1/log/O3");
         });
     }
 
@@ -155,7 +155,7 @@ class FencingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"c7/E1/journal/O1", "c7/E1/log/O3", "c7/epoch/E2"})
+    @ValueSource(strings = {"c7/E1/journal/O1", "c7/E1/journal/O2", "c7/E1/log/O3", "c7/epoch/E2"})
     void contenderDelayedAtAnyWriteLosesToALaterOne(String heldKey) {
         runScenario(7, fixture -> {
             TestNode owner = fixture.startOwner("owner");
@@ -190,7 +190,7 @@ class FencingTest {
     }
 
     @Test
-    void failedTakeoversLeaveOnlyTwoSeals() {
+    void failedTakeoversLeaveOnlyThreeSeals() {
         runScenario(9, fixture -> {
             fixture.startOwner("owner").appendSerially(3);
             int objectCount = fixture.getObjects().size();
@@ -201,8 +201,22 @@ class FencingTest {
                 fixture.awaitQuiescence();
                 contender.getProcess().kill();
             }
-            assertThat(fixture.getObjects()).hasSize(objectCount + 2);
+            assertThat(fixture.getObjects()).hasSize(objectCount + 3);
             assertThat(fixture.startOwner("successor").getAcknowledgedCount()).isEqualTo(3);
+        });
+    }
+
+    @Test
+    void reservationStopsTakeoversUntilItExpires() {
+        runScenario(10, fixture -> {
+            fixture.startOwner("owner").appendSerially(3);
+            fixture.startNode("repair").claimReserved(Duration.ofMinutes(5));
+            int objectCount = fixture.getObjects().size();
+            assertThatThrownBy(() -> fixture.startOwner("early"))
+                    .hasMessageContaining("a repair reserves the container");
+            assertThat(fixture.getObjects()).hasSize(objectCount);
+            fixture.scheduler.sleep(Duration.ofMinutes(5));
+            assertThat(fixture.startOwner("late").getAcknowledgedCount()).isEqualTo(3);
         });
     }
 

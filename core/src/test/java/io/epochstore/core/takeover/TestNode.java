@@ -28,6 +28,7 @@ import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.TrackingAllocator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -87,6 +88,10 @@ final class TestNode {
 
     RecoveredState claim(TakeoverHint hint) {
         return fixture.scheduler.await(startClaim(hint));
+    }
+
+    void claimReserved(Duration duration) {
+        runTask(() -> takeover.claimReserved(process.getName(), duration));
     }
 
     void prefetch(TakeoverHint position) {
