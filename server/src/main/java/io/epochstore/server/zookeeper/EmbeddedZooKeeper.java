@@ -81,7 +81,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         return address;
     }
 
-    /** Blocks until the server stops, because it was closed or has failed. */
+    /** Blocks until the server is closed or has failed. After a failure, it must still be closed. */
     public void awaitTermination() throws InterruptedException {
         server.awaitTermination();
     }

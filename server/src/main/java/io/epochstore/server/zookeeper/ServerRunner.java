@@ -2,8 +2,10 @@ package io.epochstore.server.zookeeper;
 
 import java.io.File;
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DatadirCleanupManager;
@@ -29,11 +31,21 @@ import org.slf4j.LoggerFactory;
 final class ServerRunner {
     private static final Logger LOG = LoggerFactory.getLogger(ServerRunner.class);
 
+    /** ZooKeeper reports a fatal error by a request to exit the JVM, which does not say whose server has failed. */
+    private static final Set<CountDownLatch> PENDING_TERMINATIONS = ConcurrentHashMap.newKeySet();
+
+    static {
+        ServiceUtils.setSystemExitProcedure(exitCode -> {
+            LOG.error("ZooKeeper reported a fatal error with exit code {}", exitCode);
+            PENDING_TERMINATIONS.forEach(CountDownLatch::countDown);
+        });
+    }
+
     private final QuorumPeerConfig config;
     private final CompletableFuture<Integer> boundPort = new CompletableFuture<>();
     private final StandaloneServer standaloneServer = new StandaloneServer();
     private final EnsembleMember ensembleMember = new EnsembleMember();
-    private final Thread thread = Thread.ofPlatform().name("zookeeper-server").unstarted(this::runServer);
+    private final CountDownLatch termination = new CountDownLatch(1);
 
     ServerRunner(QuorumPeerConfig config) {
         this.config = config;
@@ -41,13 +53,13 @@ final class ServerRunner {
 
     /** Completes with the client port when the server listens, or with the exception that prevented its start. */
     CompletableFuture<Integer> startServer() {
-        ServiceUtils.setSystemExitProcedure(ServiceUtils.LOG_ONLY);
-        thread.start();
+        PENDING_TERMINATIONS.add(termination);
+        Thread.ofPlatform().name("zookeeper-server").start(this::runServer);
         return boundPort;
     }
 
     void awaitTermination() throws InterruptedException {
-        thread.join();
+        termination.await();
     }
 
     /** Closing the implementation that never ran has no effect. */
@@ -77,6 +89,8 @@ final class ServerRunner {
             stopServer();
         } finally {
             snapshotPurger.shutdown();
+            PENDING_TERMINATIONS.remove(termination);
+            termination.countDown();
         }
     }
 
