@@ -345,8 +345,8 @@ class SecurityEndToEndTest {
 
     private static byte[] readAssignment(ZooKeeperSecurity security) throws Exception {
         String clusterId = admin.getAdmin().getTopology().join().getClusterId();
-        try (CuratorFramework session = security.createCuratorBuilder()
-                .connectString(cluster.processes().getZooKeeper().getAddress())
+        try (CuratorFramework session = security.createCuratorBuilder(
+                        cluster.processes().getZooKeeper().getAddress())
                 .ensembleTracker(false)
                 .retryPolicy(new RetryNTimes(0, 0))
                 .build()) {

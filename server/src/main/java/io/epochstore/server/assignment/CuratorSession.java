@@ -29,8 +29,7 @@ public final class CuratorSession implements ZooKeeperSession {
             Thread.ofPlatform().name("coordinator").daemon().factory());
 
     public CuratorSession(String connectString, ZooKeeperSecurity security) {
-        this(security.createCuratorBuilder()
-                .connectString(connectString)
+        this(security.createCuratorBuilder(connectString)
                 // The addresses in the ensemble's own configuration may be unreachable from this node.
                 .ensembleTracker(false)
                 .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)

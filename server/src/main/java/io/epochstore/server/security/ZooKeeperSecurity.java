@@ -3,14 +3,17 @@ package io.epochstore.server.security;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.api.ACLProvider;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.client.ConnectStringParser;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.data.ACL;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +46,15 @@ public final class ZooKeeperSecurity {
         return identity != null || digestCredentials != null;
     }
 
-    /** Returns the builder of a session with these settings. */
-    public CuratorFrameworkFactory.Builder createCuratorBuilder() {
-        CuratorFrameworkFactory.Builder builder = CuratorFrameworkFactory.builder();
+    /**
+     * Returns the builder of a session with these settings. A chroot in {@code connectString} becomes Curator's namespace,
+     * because a chrooted session cannot create its own root.
+     */
+    public CuratorFrameworkFactory.Builder createCuratorBuilder(String connectString) {
+        String chroot = Objects.requireNonNullElse(new ConnectStringParser(connectString).getChrootPath(), "/");
+        CuratorFrameworkFactory.Builder builder = CuratorFrameworkFactory.builder()
+                .connectString(connectString.replaceFirst("/.*", ""))
+                .namespace(Strings.emptyToNull(chroot.substring(1)));
         if (identity != null) {
             var client = new ZKClientConfig();
             client.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
@@ -56,20 +65,23 @@ public final class ZooKeeperSecurity {
         if (digestCredentials != null) {
             builder.authorization("digest", digestCredentials.getBytes(UTF_8));
         }
-        return isAuthenticated() ? builder.aclProvider(new CreatorAclProvider()) : builder;
+        return isAuthenticated()
+                ? builder.aclProvider(
+                        new CreatorAclProvider(ZKPaths.split(chroot).size() + 1))
+                : builder;
     }
 
-    private static final class CreatorAclProvider implements ACLProvider {
+    private record CreatorAclProvider(int sharedDepth) implements ACLProvider {
         @Override
         public List<ACL> getDefaultAcl() {
             return ZooDefs.Ids.CREATOR_ALL_ACL;
         }
 
-        /** Clusters with other identities add their subtrees to the top-level znode, which has no data. */
+        /** Clusters with other identities add their subtrees to the znodes down to {@code sharedDepth}, which have no data. */
         @Override
         public List<ACL> getAclForPath(String path) {
             List<ACL> entries = new ArrayList<>(getDefaultAcl());
-            if (ZKPaths.split(path).size() == 1) {
+            if (ZKPaths.split(path).size() <= sharedDepth) {
                 entries.add(new ACL(ZooDefs.Perms.READ | ZooDefs.Perms.CREATE, ZooDefs.Ids.ANYONE_ID_UNSAFE));
             }
             return entries;

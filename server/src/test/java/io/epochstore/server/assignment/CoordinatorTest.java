@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import io.epochstore.core.layout.RetentionPause;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
@@ -16,11 +17,13 @@ import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +87,25 @@ class CoordinatorTest {
             zooKeeper.close();
 
             assertThatThrownBy(znodes::syncWithLeader).isInstanceOf(KeeperException.class);
+        }
+    }
+
+    @Test
+    void missingChrootIsCreatedAndSharedByClustersWithDifferentIdentities() throws Exception {
+        String address = zooKeeper.getAddress().toString();
+        for (String user : List.of("first", "second")) {
+            var security = new ZooKeeperSecurity(null, user + ":password");
+            try (var chrooted = new CuratorSession(address + "/team/production", security);
+                    var root = new CuratorSession(address, security)) {
+                chrooted.start();
+                root.start();
+                chrooted.create("/epochstore/" + user, CreateMode.PERSISTENT, ByteString.copyFromUtf8(user));
+
+                assertThat(root.getData("/team/production/epochstore/" + user, null)
+                                .data()
+                                .toStringUtf8())
+                        .isEqualTo(user);
+            }
         }
     }
 
