@@ -68,7 +68,7 @@ public final class Node implements AutoCloseable {
         this.assembly = new NodeAssembly(
                 self, httpListener.getUrl(self.getClientAddress()), cluster, config.containerConfig(), platform);
         this.monitoring = new MonitoringEndpoints(assembly.createMonitoredNode(eventLoops), registry);
-        assembly.getCoordinator().addListener(view -> server.setServing(assembly.isAccepting(view)));
+        assembly.addReadinessListener(server::setServing);
     }
 
     /**

@@ -1,9 +1,11 @@
 package io.epochstore.server;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.RetentionPause;
+import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.StoreHealth;
@@ -16,6 +18,7 @@ import io.epochstore.server.assignment.CoordinationException;
 import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.assignment.RetentionPauseReplicator;
 import io.epochstore.server.controller.ClusterAgent;
+import io.epochstore.server.heartbeat.ClientActivity;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RoutingTable;
@@ -34,6 +37,8 @@ import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,6 +84,7 @@ public final class NodeAssembly {
                 environment.clock());
         this.host = new ContainerHost(context);
 
+        var clientActivity = new ClientActivity();
         var router = new RequestRouter(host, routingTable);
         this.adminService = new AdminService(clusterId, statusUrl, context, host, storeMonitor, router, retentionPause);
         var peerService = new PeerService(host, adminService, coordinator, scheduler);
@@ -98,9 +104,10 @@ public final class NodeAssembly {
                 self,
                 coordinator,
                 peerClient,
-                new HeartbeatPublisher(self, storeMonitor, host, peerService, routingService),
+                new HeartbeatPublisher(storeMonitor, host, clientActivity, peerService, routingService),
                 platform.agentEnvironment());
         routingTable.addListener(routingService::publishUpdate);
+        routingService.addReportListener((member, _) -> clientActivity.recordReport(member));
         host.addStateListener(agent::requestHeartbeat);
     }
 
@@ -149,40 +156,60 @@ public final class NodeAssembly {
                 context,
                 host,
                 storeMonitor,
-                eventLoops,
-                () -> isAccepting(context.coordinator().getView()),
+                () -> CompletableFuture.allOf(eventLoops.whenResponsive(), agent.whenResponsive()),
+                this::isReady,
                 member -> member.equals(context.self())
                         ? CompletableFuture.completedFuture(adminService.createNodeReport())
                         : peerClient.requestReport(member));
     }
 
-    boolean isAccepting(ClusterView view) {
+    /** Calls {@code listener}, which must not block, with the readiness whenever it may have changed. */
+    void addReadinessListener(Consumer<Boolean> listener) {
+        Executor executor = MoreExecutors.newSequentialExecutor(Runnable::run);
+        Runnable notification = () -> executor.execute(() -> listener.accept(isReady()));
+        context.coordinator().addListener(_ -> notification.run());
+        host.addStateListener(notification);
+    }
+
+    private boolean isReady() {
+        ClusterView view = context.coordinator().getView();
+        return isAccepting(view)
+                && view.getExclusion(context.self()) == Exclusion.NOT_EXCLUDED
+                && host.countStalledContainers() == 0;
+    }
+
+    private boolean isAccepting(ClusterView view) {
         return view.getLiveMembers().stream()
                 .anyMatch(entry -> entry.getMember().equals(context.self()) && !entry.getDraining());
     }
 
     /** Sends the node's heartbeats to its monitors and to its clients. */
     private record HeartbeatPublisher(
-            Member self, StoreMonitor store, ContainerHost host, PeerService peers, RoutingService routing)
+            StoreMonitor store, ContainerHost host, ClientActivity clients, PeerService peers, RoutingService routing)
             implements ClusterAgent.LocalMember {
         @Override
         public boolean onTick(boolean peerSuspectsStore) {
+            host.onTick(ClusterAgent.TICK_INTERVAL);
+            clients.onTick();
             StoreHealth previous = store.getHealth();
             store.onTick(peerSuspectsStore);
             return store.getHealth() != previous;
         }
 
         @Override
-        public Heartbeat publishHeartbeat() {
-            Heartbeat heartbeat = Heartbeat.newBuilder()
-                    .setIncarnation(self.getIncarnation())
+        public Heartbeat.Builder sampleState() {
+            Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                     .setStoreHealth(store.getHealth())
                     .setMaxAppendLatencyMillis(host.getMetrics().getRecentMaxAppendMillis())
-                    .addAllContainers(host.sampleContainers())
-                    .build();
+                    .addAllContainers(host.sampleContainers());
+            clients.fillHeartbeat(heartbeat);
+            return heartbeat;
+        }
+
+        @Override
+        public void publishHeartbeat(Heartbeat heartbeat) {
             peers.publishHeartbeat(heartbeat);
             routing.publishUpdate();
-            return heartbeat;
         }
     }
 }

@@ -6,11 +6,13 @@ import java.time.Duration;
  * The state and load of a container instance. Counters start at 0 when the instance is created.
  *
  * @param hint the current epoch and its journal and log positions
+ * @param commitPending whether an operation waits for its log commit
  */
 public record ContainerStatus(
         int containerId,
         State state,
         TakeoverHint hint,
+        boolean commitPending,
         Load load,
         Backlog backlog,
         TakeoverCost takeover,

@@ -54,6 +54,7 @@ public final class GroupCommit implements LogWriter.Listener {
 
     private @Nullable CompletableFuture<Void> drained;
     private volatile long committedOffset;
+    private volatile boolean commitPending;
 
     /** The requests that the commit of one log chunk answers. */
     private static final class Group {
@@ -95,6 +96,11 @@ public final class GroupCommit implements LogWriter.Listener {
     /** Returns the lowest uncommitted log slot. Thread-safe. */
     public long getCommittedOffset() {
         return committedOffset;
+    }
+
+    /** Returns whether an applied operation is uncommitted. Thread-safe. */
+    public boolean isCommitPending() {
+        return commitPending;
     }
 
     /** Returns the highest serial up to which all requests are applied and all their operations committed. */
@@ -148,6 +154,7 @@ public final class GroupCommit implements LogWriter.Listener {
     }
 
     public void endRequest() {
+        commitPending = hasOpenChunk() || !inFlight.isEmpty();
         if (openBatch.isEmpty()) {
             replyAfterConfirmation(open.requests.removeLast());
         } else if (open.chargedBytes >= settings.targetChunkBytes()) {
@@ -233,6 +240,7 @@ public final class GroupCommit implements LogWriter.Listener {
         long requestBytes = (long) content.header().getAppendCount() * Charges.UNCOMMITTED_APPEND_BYTES;
         var chunk = new LiveChunk(content, group.chargedBytes - requestBytes, commitClock.readStoreTimeMillis());
         committedOffset = writer.getCommittedOffset();
+        commitPending = hasOpenChunk() || !inFlight.isEmpty();
         state.appendChunk(chunk);
         account.release(requestBytes);
         group.requests.forEach(PendingRequest::onDurable);

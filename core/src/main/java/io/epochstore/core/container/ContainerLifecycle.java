@@ -161,6 +161,7 @@ final class ContainerLifecycle {
                 containerId,
                 state,
                 current == null ? lastPosition : current.getPosition(),
+                current != null && current.isCommitPending(),
                 instance.load().toLoad(),
                 current == null ? ContainerStatus.Backlog.NONE : current.getBacklog(),
                 takeoverCost,

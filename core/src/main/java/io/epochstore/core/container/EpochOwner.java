@@ -137,6 +137,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 context.epoch(), versions.getCurrent().journal().offset() + 1, log.getCommittedOffset(), attemptId);
     }
 
+    /** Thread-safe. */
+    boolean isCommitPending() {
+        return log.isCommitPending();
+    }
+
     /** Returns the backlog from memory. Thread-safe. */
     ContainerStatus.Backlog getBacklog() {
         return background.getBacklog(

@@ -4,6 +4,7 @@ import static io.epochstore.server.assignment.VersionMismatchException.checkVers
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
 import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -51,21 +52,26 @@ public final class ClusterOperations {
         }
     }
 
-    /** Excludes the current process of {@code nodeId} from placement, and returns when it has no container. */
+    /** Excludes the current processes of {@code nodeId} from placement, and returns when the live one has no container. */
     public void drainNode(String nodeId, OptionalLong expectedIncarnation) {
         long incarnation = getLiveMember(nodeId).getMember().getIncarnation();
         checkVersion("node " + nodeId, expectedIncarnation, incarnation);
-        if (!hasDestination(coordinator.getView(), incarnation) || !drainMember(incarnation)) {
+        if (!hasDestination(coordinator.getView(), incarnation)
+                || !drainMembers(incarnation, member -> member.getNodeId().equals(nodeId))) {
             throw new NodeNotFoundException("no live node can accept the containers of node " + nodeId);
         }
     }
 
     /** Drains {@code incarnation}, and returns false as soon as no other member can accept its containers. */
     public boolean drainMember(long incarnation) {
+        return drainMembers(incarnation, member -> member.getIncarnation() == incarnation);
+    }
+
+    private boolean drainMembers(long incarnation, Predicate<Member> selector) {
         coordinator.updateAssignment(
                 coordinator::getView,
                 assignment -> assignment.getMembersBuilderList().stream()
-                        .filter(entry -> entry.getMember().getIncarnation() == incarnation)
+                        .filter(entry -> selector.test(entry.getMember()))
                         .forEach(entry -> entry.setDraining(true)));
         return !awaitView("drain", view -> !view.hasContainers(incarnation) || !hasDestination(view, incarnation))
                 .hasContainers(incarnation);

@@ -3,6 +3,7 @@ package io.epochstore.server.assignment;
 import io.epochstore.core.layout.RetentionPause;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import java.util.Collections;
@@ -65,13 +66,21 @@ public record ClusterView(Assignment assignment, int version, Map<Long, Member> 
                 .findFirst();
     }
 
+    public Exclusion getExclusion(Member member) {
+        return assignment.getMembersList().stream()
+                .filter(entry -> entry.getMember().equals(member))
+                .map(MemberEntry::getExclusion)
+                .findFirst()
+                .orElse(Exclusion.NOT_EXCLUDED);
+    }
+
     /** Returns the live members in order of admission. */
     public List<MemberEntry> getLiveMembers() {
         return assignment.getMembersList().stream().filter(MemberEntry::getLive).toList();
     }
 
     /** Returns whether {@code incarnation} is the owner or the handoff target of any container. */
-    boolean hasContainers(long incarnation) {
+    public boolean hasContainers(long incarnation) {
         return assignment.getContainersList().stream()
                 .anyMatch(entry -> entry.getOwner() == incarnation || entry.getTarget() == incarnation);
     }

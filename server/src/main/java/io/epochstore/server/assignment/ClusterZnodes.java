@@ -20,12 +20,16 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and writes a cluster's znodes: {@code assignment}, its recent {@code changes}, and an ephemeral {@code members/<incarnation>} for each
  * process. Every call blocks and makes one attempt.
  */
 final class ClusterZnodes {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterZnodes.class);
+
     private final ZooKeeperSession session;
     private final RandomGenerator random;
     private final String assignmentPath;
@@ -60,7 +64,7 @@ final class ClusterZnodes {
      * data removed: this member's registration, and the assignment, from {@code previous}.
      */
     ClusterView readView(ClusterView previous, boolean includeRegistrations) throws Exception {
-        ClusterView view = changesWatch.pollFired() ? readAssignment(previous) : previous;
+        ClusterView view = changesWatch.pollFired() ? readOrRestoreAssignment(previous) : previous;
         String ownPath = getMemberPath(self.getIncarnation());
         if (ownRegistrationWatch.pollFired() && !session.exists(ownPath, ownRegistrationWatch)) {
             createIfAbsent(ownPath, CreateMode.EPHEMERAL, self);
@@ -80,11 +84,19 @@ final class ClusterZnodes {
         if (changes.getRevision() != expected.assignment().getRevision()) {
             return false;
         }
-        Assignment next = assignment.toBuilder().setRevision(random.nextLong()).build();
-        AssignmentChanges nextChanges = AssignmentDeltas.appendDelta(changes, expected.assignment(), next);
+        Assignment next = assignment.toBuilder()
+                .setRevision(random.nextLong())
+                .setWriteCount(expected.assignment().getWriteCount() + 1)
+                .build();
+        return writeAssignment(
+                next, AssignmentDeltas.appendDelta(changes, expected.assignment(), next), expected.version());
+    }
+
+    private boolean writeAssignment(Assignment next, AssignmentChanges nextChanges, int expectedVersion)
+            throws Exception {
         try {
             session.setData(List.of(
-                    new Update(changesPath, nextChanges.toByteString(), expected.version()),
+                    new Update(changesPath, nextChanges.toByteString(), expectedVersion),
                     new Update(assignmentPath, next.toByteString(), ZooKeeperSession.ANY_VERSION)));
             return true;
         } catch (KeeperException.BadVersionException _) {
@@ -101,6 +113,28 @@ final class ClusterZnodes {
     /** Returns when the server has answered one request. */
     void pingServer() throws Exception {
         session.exists(assignmentPath, null);
+    }
+
+    /**
+     * Never returns an assignment older than that of {@code previous}: its owners would fence the current ones. If only
+     * the connected server lags, the conditional write fails.
+     */
+    private ClusterView readOrRestoreAssignment(ClusterView previous) throws Exception {
+        Assignment known = previous.assignment();
+        ClusterView stored = readAssignment(previous);
+        while (stored.assignment().getWriteCount() < known.getWriteCount()) {
+            AssignmentChanges noChanges = AssignmentChanges.newBuilder()
+                    .setRevision(known.getRevision())
+                    .build();
+            if (writeAssignment(known, noChanges, stored.version())) {
+                LOG.warn(
+                        "ZooKeeper had lost writes. Restored the assignment from write count {} to {}",
+                        stored.assignment().getWriteCount(),
+                        known.getWriteCount());
+            }
+            stored = readAssignment(previous);
+        }
+        return stored;
     }
 
     private ClusterView readAssignment(ClusterView previous) throws Exception {

@@ -3,7 +3,6 @@ package io.epochstore.server.controller;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
-import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.CoalescingTask;
 import io.epochstore.runtime.Environment;
@@ -15,11 +14,8 @@ import io.epochstore.server.heartbeat.FailureDetector;
 import io.epochstore.server.heartbeat.HeartbeatTransport;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +30,7 @@ public final class ClusterAgent implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterAgent.class);
     private static final int HEARTBEAT_INTERVAL_TICKS = 2;
 
+    private final Member ownMember;
     private final long self;
     private final Coordinator coordinator;
     private final LocalMember localMember;
@@ -51,18 +48,28 @@ public final class ClusterAgent implements AutoCloseable {
     private long tickCount;
     private boolean closed;
 
-    /** The last tick at which this member had no reason to replace the controller. */
-    private long controllerValidTick;
+    /** The last tick at which this member did not suspect the controller. */
+    private long controllerTrustedTick;
 
+    /** The last tick at which this member was not permitted to replace the controller. */
+    private long claimDeniedTick;
+
+    private ClusterView loggedView;
     private volatile boolean writeInProgress;
+
+    /** ZooKeeper may answer the reads of a member, and still fail its writes. */
+    private long writeFailureTick = -FailureDetector.SILENCE_TICKS;
 
     /** The node on whose behalf the agent runs. Called on the agent's thread. */
     public interface LocalMember {
         /** Advances the timers that count ticks, and returns whether a state in the heartbeat has changed. */
         boolean onTick(boolean peerSuspectsStore);
 
-        /** Sends the node's current state to the members that monitor it, and returns that state. */
-        Heartbeat publishHeartbeat();
+        /** Returns a heartbeat with the current state of the node's store, containers and clients. */
+        Heartbeat.Builder sampleState();
+
+        /** Sends {@code heartbeat} to the members that monitor the node. */
+        void publishHeartbeat(Heartbeat heartbeat);
     }
 
     public ClusterAgent(
@@ -74,7 +81,9 @@ public final class ClusterAgent implements AutoCloseable {
         this.environment = environment;
         this.executor = environment.scheduler().newSerialExecutor();
         this.self = self.getIncarnation();
+        this.ownMember = self;
         this.coordinator = coordinator;
+        this.loggedView = coordinator.getView();
         this.localMember = localMember;
         this.detector = new FailureDetector(transport, this::executeUnlessClosed, evaluationTask::schedule);
         this.controller = new Controller(this.self);
@@ -89,6 +98,11 @@ public final class ClusterAgent implements AutoCloseable {
     /** Publishes a heartbeat now, because a state in it has changed. Thread-safe. */
     public void requestHeartbeat() {
         heartbeatTask.schedule();
+    }
+
+    /** Returns a future that completes once the agent's thread has run a task. Thread-safe. */
+    public CompletableFuture<?> whenResponsive() {
+        return executor.submit(() -> true);
     }
 
     @Override
@@ -132,7 +146,21 @@ public final class ClusterAgent implements AutoCloseable {
     }
 
     private void publishHeartbeat() {
-        ownHealth = new PeerHealth.Alive(localMember.publishHeartbeat());
+        ClusterView view = coordinator.getView();
+        Heartbeat.Builder heartbeat = localMember
+                .sampleState()
+                .setIncarnation(self)
+                .setZookeeperUnreachable(coordinator.isStale())
+                .setResigned(coordinator.isStale()
+                        || tickCount - writeFailureTick < FailureDetector.SILENCE_TICKS
+                        || controller.shouldResign(
+                                view, this::getHealth, environment.clock().nanoTime()));
+        long current = view.assignment().getController();
+        if (detector.hasRecentHeartbeat(current) && Election.mayControl(getHealth(current))) {
+            heartbeat.setWorkingController(current);
+        }
+        ownHealth = new PeerHealth.Alive(heartbeat.build());
+        localMember.publishHeartbeat(ownHealth.heartbeat());
         evaluateCluster();
     }
 
@@ -147,80 +175,77 @@ public final class ClusterAgent implements AutoCloseable {
     }
 
     private void evaluateCluster() {
+        if (ownHealth.heartbeat().getZookeeperUnreachable() != coordinator.isStale()) {
+            // Placement and election must not act on this member's outdated state.
+            heartbeatTask.schedule();
+            return;
+        }
         boolean mayWrite = !writeInProgress && !coordinator.isStale();
         ClusterView view = coordinator.getView();
+        long nowNanos = environment.clock().nanoTime();
+        if (view.assignment().getRevision() != loggedView.assignment().getRevision()) {
+            DecisionLogger.logOwnChanges(ownMember, loggedView, view);
+            loggedView = view;
+        }
+        boolean candidate = pollCandidacy(view);
         detector.setMonitoredPeers(
-                Election.selectMonitoredPeers(view, self), Election.getMaxNewPeersPerTick(view, self));
-        boolean controls = shouldControl(view);
-        boolean observes = controls || Election.isControllerOrStandby(view, self);
-        coordinator.setRegistrationsWatched(observes || !Election.isSuccessor(view, self));
+                Election.selectMonitoredPeers(view, self, candidate), Election.getMaxNewPeersPerTick(view, self));
+        boolean controls = pollControl(view, nowNanos);
+        coordinator.setRegistrationsWatched(controls
+                || candidate
+                || Election.isControllerOrStandby(view, self)
+                || !Election.isSuccessor(view, self));
         if (controls && mayWrite && view.hasRegistrations()) {
             controller
-                    .planAssignment(view, this::getHealth, environment.clock().nanoTime())
-                    .ifPresent(next -> writeAssignment(view, next));
+                    .planAssignment(view, this::getHealth, nowNanos)
+                    .ifPresent(next -> writeAssignment(new Observation(self, view, this::getHealth, nowNanos), next));
         } else {
-            controller.observeCluster(view, this::getHealth, environment.clock().nanoTime());
+            controller.observeCluster(view, this::getHealth, nowNanos);
         }
     }
 
-    private boolean shouldControl(ClusterView view) {
-        long current = view.assignment().getController();
-        if (current == self
-                || !controller.mayClaim(
-                        view, this::getHealth, environment.clock().nanoTime())) {
-            controllerValidTick = tickCount;
-            return current == self;
+    /** Returns whether the members that precede this one have had time to replace a controller that it suspects. */
+    private boolean pollCandidacy(ClusterView view) {
+        if (Election.mayControl(getHealth(view.assignment().getController()))) {
+            controllerTrustedTick = tickCount;
+            return false;
         }
-        return tickCount - controllerValidTick >= Election.getClaimDelayTicks(view, self, this::getHealth);
+        return hasClaimDelayElapsed(view, controllerTrustedTick);
     }
 
-    private void writeAssignment(ClusterView view, Assignment next) {
+    /** Returns whether this member is the controller or should claim that role now. */
+    private boolean pollControl(ClusterView view, long nowNanos) {
+        boolean elected = view.assignment().getController() == self;
+        if (elected || !controller.mayClaim(view, this::getHealth, nowNanos)) {
+            claimDeniedTick = tickCount;
+            return elected;
+        }
+        return hasClaimDelayElapsed(view, claimDeniedTick);
+    }
+
+    private boolean hasClaimDelayElapsed(ClusterView view, long startTick) {
+        return tickCount - startTick >= Election.getClaimDelayTicks(view, self, this::getHealth);
+    }
+
+    private void writeAssignment(Observation cluster, Assignment next) {
         writeInProgress = true;
+        Observation snapshot = cluster.copyHealths();
         Futures.addCallback(
-                coordinator.compareAndSetAssignment(view, next),
+                coordinator.compareAndSetAssignment(cluster.view(), next),
                 written -> {
                     writeInProgress = false;
                     evaluationTask.schedule();
                     if (written) {
-                        logMembershipChanges(view, next);
+                        DecisionLogger.logWrite(snapshot, next);
                     }
                 },
-                _ -> writeInProgress = false);
+                _ -> executeUnlessClosed(() -> {
+                    writeInProgress = false;
+                    writeFailureTick = tickCount;
+                }));
     }
 
     private static void logDefect(Throwable defect) {
         LOG.error("Cluster task failed", defect);
-    }
-
-    private void logMembershipChanges(ClusterView previous, Assignment next) {
-        if (previous.assignment().getController() != self) {
-            LOG.info("This node is now the controller");
-        }
-        logDampingChange(
-                "missing heartbeats",
-                previous.assignment().getSilenceFailoverDamped(),
-                next.getSilenceFailoverDamped());
-        logDampingChange(
-                "an unreachable store", previous.assignment().getStoreFailoverDamped(), next.getStoreFailoverDamped());
-        Set<Member> removed = previous.getLiveMembers().stream()
-                .map(MemberEntry::getMember)
-                .collect(Collectors.toCollection(HashSet::new));
-        for (MemberEntry entry : next.getMembersList()) {
-            if (entry.getLive() && !removed.remove(entry.getMember())) {
-                LOG.info("Node {} is live", entry.getMember().getNodeId());
-            }
-        }
-        removed.forEach(member -> LOG.info("Node {} is no longer live", member.getNodeId()));
-    }
-
-    private static void logDampingChange(String cause, boolean wasDamped, boolean damped) {
-        if (damped && !wasDamped) {
-            LOG.warn(
-                    "Failover for {} is damped by up to {} s, because suspected nodes repeatedly recovered",
-                    cause,
-                    SuspicionHistory.DAMPED_DELAY.toSeconds());
-        } else if (wasDamped && !damped) {
-            LOG.info("Failover for {} is no longer damped", cause);
-        }
     }
 }

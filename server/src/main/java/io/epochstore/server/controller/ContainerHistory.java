@@ -9,11 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /** What the controller knows of one container beyond its entry: its timers, load and last report. Not thread-safe. */
 final class ContainerHistory {
-    private final Timer slowHandoffThreshold = new Timer(Duration.ofSeconds(3));
-    private final Timer handoffTimeout = new Timer(Duration.ofSeconds(20));
-    private final Timer moveCooldown = new Timer(Duration.ofSeconds(20));
-    private final Timer pinTimeout = new Timer(Duration.ofMinutes(10));
-    private final Timer catchUpPeriod = new Timer(Duration.ofSeconds(45));
+    private static final Duration SLOW_HANDOFF = Duration.ofSeconds(3);
+
+    /** Also how long a container stays after a move. */
+    private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration PIN_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration CATCH_UP_PERIOD = Duration.ofSeconds(45);
+
+    private final AppendArrivals arrivals = new AppendArrivals();
+    private final Timer catchUpPeriod = new Timer();
+    private long target = NO_MEMBER;
+    private boolean pinned;
+
+    /** When a handoff last began or ended, or the container was pinned. */
+    private long transitionNanos;
 
     /** The last report of the latest owner. It outlives that owner, as the hint for its successor. */
     private @Nullable HostedContainer latestReport;
@@ -22,35 +32,40 @@ final class ContainerHistory {
 
     private record LoadSample(long owner, boolean ownerCongested, long loadBytesPerSecond) {}
 
-    void recordReport(HostedContainer report) {
+    ContainerHistory(long nowNanos) {
+        this.transitionNanos = nowNanos - HANDOFF_TIMEOUT.toNanos();
+    }
+
+    AppendArrivals getArrivals() {
+        return arrivals;
+    }
+
+    void recordReport(long member, HostedContainer report, long nowNanos) {
         if (report.getState() == HostedContainer.State.SERVING
                 && (latestReport == null
                         || report.getPosition().getEpoch()
                                 >= latestReport.getPosition().getEpoch())) {
             latestReport = report;
+            arrivals.recordSample(member, report.getAppendCount(), nowNanos);
         }
     }
 
-    /** Advances the timers, and removes an expired pin or handoff target from {@code entry}. */
+    /** Removes an expired pin or handoff target from {@code entry}. */
     void applyTimeouts(ContainerEntry.Builder entry, long nowNanos) {
-        if (entry.getTarget() == NO_MEMBER) {
-            handoffTimeout.clear();
-            slowHandoffThreshold.clear();
-            if (entry.getPinned() && pinTimeout.pollExpired(nowNanos)) {
-                entry.setPinned(false);
-            }
-        } else {
-            pinTimeout.clear();
-            moveCooldown.restart(nowNanos);
-            if (handoffTimeout.pollExpired(nowNanos)) {
-                entry.clearTarget();
-            }
+        if (entry.getTarget() != target || (entry.getPinned() && !pinned)) {
+            transitionNanos = nowNanos;
+        } else if (target != NO_MEMBER && hasElapsed(HANDOFF_TIMEOUT, nowNanos)) {
+            entry.clearTarget();
+            transitionNanos = nowNanos;
+        } else if (hasElapsed(PIN_TIMEOUT, nowNanos)) {
+            entry.setPinned(false);
         }
+        target = entry.getTarget();
+        pinned = entry.getPinned();
     }
 
-    /** Returns whether the pending handoff is slow. Its time counts from the first call. */
-    boolean pollHandoffSlow(long nowNanos) {
-        return slowHandoffThreshold.pollExpired(nowNanos);
+    boolean isHandoffSlow(long nowNanos) {
+        return target != NO_MEMBER && hasElapsed(SLOW_HANDOFF, nowNanos);
     }
 
     /**
@@ -58,20 +73,29 @@ final class ContainerHistory {
      *
      * <p>A container that leaves a congested owner receives its clients' backlog as fast as the new owner can store it.
      * Balancing on that rate would move further containers and create further backlogs, so its earlier load is kept.
+     *
+     * @param demandUnserved whether the owner misses some appends, so that a falling load is not a falling demand
      */
-    long estimateLoad(ContainerEntry.Builder entry, boolean ownerCongested, long nowNanos) {
+    long estimateLoad(ContainerEntry.Builder entry, boolean ownerCongested, boolean demandUnserved, long nowNanos) {
         boolean mayHaveBacklog = previousSample.ownerCongested() && previousSample.loadBytesPerSecond() > 0;
         if (mayHaveBacklog && previousSample.owner() != entry.getOwner()) {
-            catchUpPeriod.restart(nowNanos);
+            catchUpPeriod.extendDeadline(CATCH_UP_PERIOD, nowNanos);
         }
         long measuredLoad = latestReport == null ? entry.getLoadBytesPerSecond() : latestReport.getLoadBytesPerSecond();
-        long load = catchUpPeriod.isRunning(nowNanos) ? previousSample.loadBytesPerSecond() : measuredLoad;
-        previousSample = new LoadSample(entry.getOwner(), ownerCongested, load);
+        long previousLoad = previousSample.loadBytesPerSecond();
+        long load = catchUpPeriod.isRunning(nowNanos) || (demandUnserved && measuredLoad < previousLoad)
+                ? previousLoad
+                : measuredLoad;
+        previousSample = new LoadSample(entry.getOwner(), ownerCongested || demandUnserved, load);
         return load;
     }
 
     boolean hasMovedRecently(long nowNanos) {
-        return moveCooldown.isRunning(nowNanos) || catchUpPeriod.isRunning(nowNanos);
+        return !hasElapsed(HANDOFF_TIMEOUT, nowNanos) || catchUpPeriod.isRunning(nowNanos);
+    }
+
+    private boolean hasElapsed(Duration duration, long nowNanos) {
+        return nowNanos - transitionNanos >= duration.toNanos();
     }
 
     /** Copies the last reported position and load into {@code entry}, unless its hint is of a later epoch. */

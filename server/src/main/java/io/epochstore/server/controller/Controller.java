@@ -2,27 +2,23 @@ package io.epochstore.server.controller;
 
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
-import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.heartbeat.PeerHealth;
-import io.epochstore.server.placement.Availability;
 import io.epochstore.server.placement.ContainerPlacement;
-import io.epochstore.server.placement.MemberHistory;
 import io.epochstore.server.placement.Placement;
+import io.epochstore.server.placement.Uptime;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the next assignment from the current one and the members' heartbeats. Not thread-safe; does no I/O.
@@ -33,50 +29,46 @@ final class Controller {
     /** Added to each container's load, so that idle containers are spread by count and low rates move nothing. */
     private static final long BASE_LOAD_BYTES_PER_SECOND = 250_000;
 
-    private final long selfIncarnation;
-    private final MembershipPolicy membership;
-    private final RestartHistory restarts = new RestartHistory();
-    private final LoadPenalties penalties = new LoadPenalties();
-    private final Map<Integer, ContainerHistory> containers = new HashMap<>();
-    private final Timer joinQuietPeriod = new Timer(Duration.ofSeconds(2));
-    private final Timer coldStartTimeout = new Timer(Duration.ofSeconds(15));
+    private static final Duration JOIN_QUIET_PERIOD = Duration.ofSeconds(2);
 
-    /** After a cold start or an operator's move, balancing waits for loads to settle, or until a join. */
-    private final Timer balancingDelay = new Timer(Duration.ofSeconds(15));
+    /** How long measured loads take to settle after a cold start or an operator's move. It also bounds a cold start. */
+    private static final Duration SETTLING_PERIOD = Duration.ofSeconds(15);
 
     /** A slow handoff indicates congestion, to which further moves add. Overloaded members still need some moves. */
-    private final Timer slowHandoffBackoff = new Timer(Duration.ofSeconds(8));
+    private static final Duration SLOW_HANDOFF_BACKOFF = Duration.ofSeconds(8);
 
-    private record ReportKey(long member, int containerId) {}
+    private final long self;
+    private final MembershipPolicy membership = new MembershipPolicy();
+    private final Election election = new Election(membership);
 
-    Controller(long selfIncarnation) {
-        this.selfIncarnation = selfIncarnation;
-        this.membership = new MembershipPolicy(selfIncarnation);
+    /** Indexed by container id. */
+    private final List<ContainerHistory> containers = new ArrayList<>();
+
+    private final ProgressPolicy progress =
+            new ProgressPolicy(containerId -> containers.get(containerId).getArrivals());
+    private final Timer joinQuietPeriod = new Timer();
+    private final Timer coldStartTimeout = new Timer();
+    private final Timer balancingPause = new Timer();
+
+    Controller(long self) {
+        this.self = self;
     }
 
     /** Returns the assignment to write, which names this member as controller, or empty if no change is due. */
     Optional<Assignment> planAssignment(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
-        membership.observeMembers(view, peers, nowNanos);
-        restarts.observeMembers(view.assignment().getMembersList(), nowNanos);
-        Assignment.Builder next = view.assignment().toBuilder().setController(selfIncarnation);
-        Map<Long, Availability> liveMembers = membership.updateMembers(next, view.registrations(), peers, nowNanos);
-        Map<ReportKey, HostedContainer> reports = collectReports(liveMembers.keySet(), peers);
-        reports.forEach(
-                (key, report) -> applyReport(next.getContainersBuilder(key.containerId()), key.member(), report));
-        for (int containerId = 0; containerId < next.getContainersCount(); containerId++) {
-            ContainerEntry.Builder entry = next.getContainersBuilder(containerId);
-            updateTimers(containerId, entry, nowNanos);
-            // An owner without a session cannot read the assignment, so it will never open the container.
-            if (!view.registrations().containsKey(entry.getOwner())
-                    && peers.apply(entry.getOwner()) instanceof PeerHealth.Alive
-                    && !isServing(entry, reports.get(new ReportKey(entry.getOwner(), containerId)))) {
-                setOwner(entry, entry.getTarget());
-            }
-        }
-        if (isColdStartPending(view, liveMembers.keySet(), nowNanos)) {
-            balancingDelay.restart(nowNanos);
+        observeCluster(view, peers, nowNanos);
+        var cluster = new Observation(self, view, peers, nowNanos);
+        Assignment.Builder next = view.assignment().toBuilder().setController(self);
+        membership.updateMembers(next, cluster);
+        var members = new LiveMembers(next, membership, cluster);
+        applyReports(next, members, cluster);
+        applyTimeouts(next, nowNanos);
+        if (isColdStartPending(view, members, nowNanos)) {
+            balancingPause.extendDeadline(SETTLING_PERIOD, nowNanos);
         } else {
-            placeContainers(next, liveMembers, peers, nowNanos);
+            members.updateExclusions();
+            progress.updateTrials(next, members, cluster);
+            placeContainers(next, members, cluster);
         }
         refreshChangedEntries(view, next);
         return Optional.of(next.build()).filter(planned -> !planned.equals(view.assignment()));
@@ -84,124 +76,107 @@ final class Controller {
 
     /** Keeps a member ready to succeed the controller, with takeover hints and failure histories. */
     void observeCluster(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
-        membership.observeMembers(view, peers, nowNanos);
-        restarts.observeMembers(view.assignment().getMembersList(), nowNanos);
+        observeMembers(new Observation(self, view, peers, nowNanos));
+        while (containers.size() < view.assignment().getContainersCount()) {
+            containers.add(new ContainerHistory(nowNanos));
+        }
         for (MemberEntry entry : view.getLiveMembers()) {
-            if (peers.apply(entry.getMember().getIncarnation()) instanceof PeerHealth.Alive(Heartbeat heartbeat)) {
-                recordReports(heartbeat);
+            long member = entry.getMember().getIncarnation();
+            for (HostedContainer report : peers.apply(member).heartbeat().getContainersList()) {
+                containers.get(report.getContainerId()).recordReport(member, report, nowNanos);
             }
         }
     }
 
     /** Returns whether this member, which is not the controller, may replace the controller. */
     boolean mayClaim(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
-        return Election.mayClaim(
-                view,
-                selfIncarnation,
-                peers.apply(view.assignment().getController()),
-                membership.isControllerSilenceConfirmed(view.assignment(), peers, nowNanos));
+        var cluster = new Observation(self, view, peers, nowNanos);
+        observeMembers(cluster);
+        return election.mayClaim(cluster);
     }
 
-    private void recordReports(Heartbeat heartbeat) {
-        for (HostedContainer report : heartbeat.getContainersList()) {
-            getHistory(report.getContainerId()).recordReport(report);
-        }
+    /** Returns whether this member suspects itself, so that any other member would be a better controller. */
+    boolean shouldResign(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
+        return new Observation(self, view, peers, nowNanos).isInMinority()
+                || view.findMember(self)
+                        .filter(member -> membership.getState(member).mayBeInCrashLoop(nowNanos))
+                        .isPresent();
     }
 
-    private Map<ReportKey, HostedContainer> collectReports(Set<Long> liveMembers, LongFunction<PeerHealth> peers) {
-        Map<ReportKey, HostedContainer> reports = new HashMap<>();
-        for (long member : liveMembers) {
-            if (peers.apply(member) instanceof PeerHealth.Alive(Heartbeat heartbeat)) {
-                recordReports(heartbeat);
-                heartbeat
-                        .getContainersList()
-                        .forEach(report -> reports.put(new ReportKey(member, report.getContainerId()), report));
+    private void observeMembers(Observation cluster) {
+        membership.observeMembers(cluster);
+        election.observeController(cluster);
+    }
+
+    private static void applyReports(Assignment.Builder next, LiveMembers members, Observation cluster) {
+        for (long member : members.getIncarnations()) {
+            for (HostedContainer report : cluster.getHealth(member).heartbeat().getContainersList()) {
+                ContainerEntries.applyReport(next.getContainersBuilder(report.getContainerId()), member, report);
             }
         }
-        return reports;
-    }
-
-    /** Records a completed takeover, cancels a failed handoff, and adopts an owner that the assignment has lost. */
-    private static void applyReport(ContainerEntry.Builder entry, long member, HostedContainer report) {
-        if (isServing(entry, report)) {
-            if (member == entry.getTarget() || entry.getOwner() == NO_MEMBER) {
-                entry.setOwner(member).clearTarget();
-            }
-            if (member == entry.getOwner()) {
-                entry.setEpoch(report.getPosition().getEpoch()).setServing(true);
-            }
-        } else if (report.getState() == HostedContainer.State.FAILED) {
-            applyOpenFailure(entry, member);
-        }
-    }
-
-    private static void applyOpenFailure(ContainerEntry.Builder entry, long member) {
-        if (member == entry.getTarget() && entry.getServing()) {
-            entry.clearTarget();
-        } else if (member == entry.getTarget() || (member == entry.getOwner() && entry.getServing())) {
-            // Nobody can serve it. The handoff still completes, so that a corrupt container does not block a drain.
-            setOwner(entry, member);
-        }
-    }
-
-    private static boolean isServing(ContainerEntry.Builder entry, @Nullable HostedContainer report) {
-        return report != null
-                && report.getState() == HostedContainer.State.SERVING
-                && report.getPosition().getEpoch() >= entry.getEpoch();
-    }
-
-    private void updateTimers(int containerId, ContainerEntry.Builder entry, long nowNanos) {
-        ContainerHistory history = getHistory(containerId);
-        if (entry.getTarget() != NO_MEMBER) {
-            if (entry.getPinned()) {
-                balancingDelay.restart(nowNanos);
-            }
-            if (history.pollHandoffSlow(nowNanos)) {
-                slowHandoffBackoff.restart(nowNanos);
+        for (int containerId = 0; containerId < next.getContainersCount(); containerId++) {
+            ContainerEntry.Builder entry = next.getContainersBuilder(containerId);
+            if (mayHaveMissedAssignment(entry.getOwner(), containerId, entry, cluster)) {
+                ContainerEntries.setOwner(entry, entry.getTarget());
             }
         }
-        history.applyTimeouts(entry, nowNanos);
+    }
+
+    /** An owner that cannot read the assignment will never open the container. */
+    private static boolean mayHaveMissedAssignment(
+            long owner, int containerId, ContainerEntry.Builder entry, Observation cluster) {
+        PeerHealth health = cluster.getHealth(owner);
+        return health.isAlive()
+                && !cluster.reachesZooKeeper(owner)
+                && health.findContainer(containerId)
+                        .filter(report -> ContainerEntries.isServing(entry, report))
+                        .isEmpty();
+    }
+
+    private void applyTimeouts(Assignment.Builder next, long nowNanos) {
+        for (int containerId = 0; containerId < next.getContainersCount(); containerId++) {
+            ContainerEntry.Builder entry = next.getContainersBuilder(containerId);
+            if (entry.getTarget() != NO_MEMBER && entry.getPinned()) {
+                balancingPause.extendDeadline(SETTLING_PERIOD, nowNanos);
+            }
+            containers.get(containerId).applyTimeouts(entry, nowNanos);
+            if (containers.get(containerId).isHandoffSlow(nowNanos)) {
+                balancingPause.extendDeadline(SLOW_HANDOFF_BACKOFF, nowNanos);
+            }
+        }
     }
 
     /**
      * Returns whether members are still joining a cluster in which no container had a live owner. Placing now would
      * give every container to the first member and then move most of them.
      */
-    private boolean isColdStartPending(ClusterView view, Set<Long> liveMembers, long nowNanos) {
-        long alreadyLiveCount = view.getLiveMembers().stream()
-                .filter(entry -> liveMembers.contains(entry.getMember().getIncarnation()))
-                .count();
-        if (alreadyLiveCount < liveMembers.size()) {
-            joinQuietPeriod.restart(nowNanos);
-            balancingDelay.clear();
+    private boolean isColdStartPending(ClusterView view, LiveMembers members, long nowNanos) {
+        Set<Long> joined = new HashSet<>(members.getIncarnations());
+        view.getLiveMembers().forEach(entry -> joined.remove(entry.getMember().getIncarnation()));
+        if (!joined.isEmpty()) {
+            joinQuietPeriod.extendDeadline(JOIN_QUIET_PERIOD, nowNanos);
+        }
+        // A new process needs containers. One that resumes may indicate congestion.
+        if (joined.stream().anyMatch(member -> members.getUptime(member) == Uptime.STARTING)) {
+            balancingPause.clear();
         }
         if (!joinQuietPeriod.isRunning(nowNanos)) {
             coldStartTimeout.clear();
         } else if (!coldStartTimeout.isStarted()
                 && view.assignment().getContainersList().stream()
-                        .noneMatch(entry -> liveMembers.contains(entry.getOwner()))) {
-            coldStartTimeout.restart(nowNanos);
+                        .noneMatch(entry -> members.getIncarnations().contains(entry.getOwner()))) {
+            coldStartTimeout.extendDeadline(SETTLING_PERIOD, nowNanos);
         }
         return coldStartTimeout.isRunning(nowNanos);
     }
 
-    private void placeContainers(
-            Assignment.Builder next,
-            Map<Long, Availability> liveMembers,
-            LongFunction<PeerHealth> peers,
-            long nowNanos) {
-        List<ContainerPlacement> current = createPlacements(next, peers, nowNanos);
-        penalties.updatePenalties(
-                Maps.toMap(liveMembers.keySet(), member -> peers.apply(member).getLoadBytesPerSecond()),
-                peers,
-                nowNanos);
-        for (ContainerPlacement placement : Placement.planPlacement(
-                current,
-                liveMembers,
-                member -> new MemberHistory(restarts.getUptime(member, nowNanos), penalties.getRatio(member)))) {
+    private void placeContainers(Assignment.Builder next, LiveMembers members, Observation cluster) {
+        List<ContainerPlacement> current = createPlacements(next, members, cluster);
+        for (ContainerPlacement placement :
+                Placement.planPlacement(current, members.getAvailabilities(), members::getUptime)) {
             ContainerEntry.Builder entry = next.getContainersBuilder(placement.containerId());
             if (placement.owner() != entry.getOwner()) {
-                setOwner(entry, placement.owner());
+                ContainerEntries.setOwner(entry, placement.owner());
             }
             if (placement.target() != entry.getTarget()) {
                 entry.setTarget(placement.target()).setPinned(false);
@@ -210,40 +185,31 @@ final class Controller {
     }
 
     private List<ContainerPlacement> createPlacements(
-            Assignment.Builder next, LongFunction<PeerHealth> peers, long nowNanos) {
-        boolean balancing = !balancingDelay.isRunning(nowNanos) && !slowHandoffBackoff.isRunning(nowNanos);
+            Assignment.Builder next, LiveMembers members, Observation cluster) {
+        long nowNanos = cluster.nowNanos();
+        boolean balancing = !balancingPause.isRunning(nowNanos);
+        Set<Long> unserved = Set.copyOf(Sets.filter(members.getIncarnations(), members::hasUnservedDemand));
         List<ContainerPlacement> placements = new ArrayList<>();
         for (ContainerEntry.Builder entry : next.getContainersBuilderList()) {
             int containerId = placements.size();
-            ContainerHistory history = getHistory(containerId);
+            long owner = entry.getOwner();
+            ContainerHistory history = containers.get(containerId);
             long load = BASE_LOAD_BYTES_PER_SECOND
-                    + history.estimateLoad(entry, peers.apply(entry.getOwner()).isCongested(), nowNanos);
+                    + history.estimateLoad(
+                            entry, cluster.getHealth(owner).isCongested(), unserved.contains(owner), nowNanos);
             boolean movable =
                     balancing && entry.getServing() && !entry.getPinned() && !history.hasMovedRecently(nowNanos);
-            placements.add(
-                    new ContainerPlacement(containerId, entry.getOwner(), entry.getTarget(), (double) load, movable));
+            placements.add(new ContainerPlacement(containerId, owner, entry.getTarget(), (double) load, movable));
         }
         return placements;
     }
 
-    /** Replaces the owner without a handoff. The raised epoch makes the new route supersede the old one. */
-    private static void setOwner(ContainerEntry.Builder entry, long owner) {
-        if (entry.getServing()) {
-            entry.setEpoch(entry.getEpoch() + 1).setServing(false);
-        }
-        entry.setOwner(owner).clearTarget().setPinned(false);
-    }
-
     /** Only a new owner or target needs the hint and load. Refreshing every entry would make each delta complete. */
     private void refreshChangedEntries(ClusterView view, Assignment.Builder next) {
-        containers.forEach((containerId, history) -> {
+        for (int containerId = 0; containerId < next.getContainersCount(); containerId++) {
             if (!next.getContainers(containerId).equals(view.getContainer(containerId))) {
-                history.refreshEntry(next.getContainersBuilder(containerId));
+                containers.get(containerId).refreshEntry(next.getContainersBuilder(containerId));
             }
-        });
-    }
-
-    private ContainerHistory getHistory(int containerId) {
-        return containers.computeIfAbsent(containerId, _ -> new ContainerHistory());
+        }
     }
 }

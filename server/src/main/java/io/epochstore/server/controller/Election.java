@@ -11,15 +11,18 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * The rules by which a member replaces a failed controller. The claim is a compare-and-set of the assignment, so it
- * has one winner, fences the old controller's writes, and does not wait for a session to expire.
+ * The rules by which a member replaces the controller. The claim is a compare-and-set of the assignment, so it has one
+ * winner, fences the old controller's writes, and does not wait for a session to expire. Not thread-safe.
  */
 final class Election {
     /** Members besides the controller that monitor everyone, so that they can act as soon as they succeed it. */
     private static final int STANDBY_COUNT = 2;
+
+    private static final int WITNESS_COUNT = 4;
 
     /** A controller that connected to hundreds of peers at once would miss its own heartbeats. */
     private static final int CONTROLLER_NEW_PEERS_PER_TICK = 64;
@@ -27,7 +30,16 @@ final class Election {
     /** A member becomes a standby during a failover, which its connections must not slow, and needs them only later. */
     private static final int STANDBY_NEW_PEERS_PER_TICK = 16;
 
-    private Election() {}
+    private final MembershipPolicy membership;
+
+    /** A claim counts as a heartbeat of its author. Otherwise members that cannot hear each other would claim in turn. */
+    private final Timer gracePeriod = new Timer();
+
+    private long observedController;
+
+    Election(MembershipPolicy membership) {
+        this.membership = membership;
+    }
 
     static boolean isControllerOrStandby(ClusterView view, long self) {
         return self == view.assignment().getController()
@@ -38,14 +50,21 @@ final class Election {
         return streamSuccessors(view).anyMatch(member -> member == self);
     }
 
-    /** Returns the peers that {@code self} monitors: the controller first, then all others if it controls or stands by. */
-    static List<Member> selectMonitoredPeers(ClusterView view, long self) {
+    /**
+     * Returns the peers that {@code self} monitors: the controller first, then all others if it controls or stands by.
+     *
+     * @param candidate whether {@code self} suspects the controller, and therefore needs its witnesses
+     */
+    static List<Member> selectMonitoredPeers(ClusterView view, long self, boolean candidate) {
         long controller = view.assignment().getController();
         boolean monitorsAll = isControllerOrStandby(view, self);
+        List<Long> witnesses = candidate ? selectWitnesses(view, self) : List.of();
         return view.assignment().getMembersList().stream()
                 .map(MemberEntry::getMember)
-                .filter(member ->
-                        member.getIncarnation() != self && (monitorsAll || member.getIncarnation() == controller))
+                .filter(member -> member.getIncarnation() != self)
+                .filter(member -> monitorsAll
+                        || member.getIncarnation() == controller
+                        || witnesses.contains(member.getIncarnation()))
                 .sorted(Comparator.comparing(member -> member.getIncarnation() != controller))
                 .toList();
     }
@@ -54,44 +73,71 @@ final class Election {
         return self == view.assignment().getController() ? CONTROLLER_NEW_PEERS_PER_TICK : STANDBY_NEW_PEERS_PER_TICK;
     }
 
-    /**
-     * Returns whether {@code self} may replace the controller, whose health it observes as {@code controllerHealth}.
-     *
-     * @param silenceConfirmed whether a silence suffices while the controller still has a session
-     */
-    static boolean mayClaim(ClusterView view, long self, PeerHealth controllerHealth, boolean silenceConfirmed) {
-        Optional<Member> controller = view.findMember(view.assignment().getController());
-        if (controller.isEmpty() || !controllerHealth.isFailed()) {
-            return controller.isEmpty();
-        }
-        if (view.hasRegistrations()
-                && !view.registrations().containsKey(controller.get().getIncarnation())) {
-            return true;
-        }
-        // A member that the controller cannot hear either is probably the faulty side. If it claimed, the two would
-        // replace each other in turn.
-        return controllerHealth.equals(PeerHealth.Missing.SILENT)
-                ? isSuccessor(view, self) && silenceConfirmed
-                : isSuccessor(view, self) || hasRestarted(view, controller.get());
-    }
-
     /** Returns how long {@code self} waits for the members that precede it to claim. Each tick doubles the claimants. */
     static long getClaimDelayTicks(ClusterView view, long self, LongFunction<PeerHealth> peers) {
         long predecessorCount = streamSuccessors(view)
                 .takeWhile(member -> member != self)
-                .filter(member -> !peers.apply(member).isFailed())
+                .filter(member -> mayControl(peers.apply(member)))
                 .count();
-        // A member that monitors only the controller cannot tell that member's silence from its own isolation. The
-        // delay lets a healthy controller fail it over first.
-        boolean mayBeIsolated = !isControllerOrStandby(view, self)
-                && peers.apply(view.assignment().getController()).equals(PeerHealth.Missing.SILENT);
-        long isolationDelayTicks = mayBeIsolated ? FailureDetector.SILENCE_TICKS : 0;
-        return isolationDelayTicks + LongMath.log2(predecessorCount + 1, RoundingMode.CEILING);
+        return LongMath.log2(predecessorCount + 1, RoundingMode.CEILING);
     }
 
-    private static boolean hasRestarted(ClusterView view, Member member) {
-        return view.registrations().values().stream()
-                .anyMatch(other -> other.getNodeId().equals(member.getNodeId()) && !other.equals(member));
+    static boolean mayControl(PeerHealth health) {
+        return !health.isFailed() && !health.heartbeat().getResigned();
+    }
+
+    void observeController(Observation cluster) {
+        if (cluster.getController() != observedController) {
+            observedController = cluster.getController();
+            gracePeriod.extendDeadline(
+                    ClusterAgent.TICK_INTERVAL.multipliedBy(FailureDetector.SILENCE_TICKS), cluster.nowNanos());
+        }
+    }
+
+    /** Returns whether the observer, which is not the controller, may replace the controller. */
+    boolean mayClaim(Observation cluster) {
+        Optional<Member> controller = cluster.view().findMember(cluster.getController());
+        if (controller.isEmpty() || cluster.hasExited(controller.get())) {
+            return true;
+        }
+        // A member that the controller has failed over is probably the faulty side. If it claimed, the two would
+        // replace each other in turn.
+        boolean live = isSuccessor(cluster.view(), cluster.self());
+        return switch (cluster.getHealth(cluster.getController())) {
+            case PeerHealth.Missing.UNKNOWN -> false;
+            case PeerHealth.Missing.REFUSED -> live;
+            case PeerHealth.Missing.SILENT ->
+                live
+                        && !gracePeriod.isRunning(cluster.nowNanos())
+                        && membership.isSilenceConfirmed(controller.get(), cluster.nowNanos())
+                        && isConfirmedByWitnesses(cluster);
+            case PeerHealth.Alive health ->
+                !mayControl(health) && mayControl(cluster.getHealth(cluster.self())) && isConfirmedByWitnesses(cluster);
+        };
+    }
+
+    /** Returns whether half of the observer's witnesses lack a working controller too. Otherwise the fault is its own. */
+    private static boolean isConfirmedByWitnesses(Observation cluster) {
+        List<PeerHealth> witnesses = selectWitnesses(cluster.view(), cluster.self()).stream()
+                .map(cluster::getHealth)
+                .filter(health -> !health.equals(PeerHealth.Missing.REFUSED))
+                .toList();
+        long confirmationCount = witnesses.stream()
+                .filter(health ->
+                        health.isAlive() && health.heartbeat().getWorkingController() != cluster.getController())
+                .count();
+        return 2 * confirmationCount >= witnesses.size();
+    }
+
+    /** Returns the live members that follow {@code self} cyclically, so that no member is the witness of many. */
+    private static List<Long> selectWitnesses(ClusterView view, long self) {
+        List<Long> successors = streamSuccessors(view).boxed().toList();
+        int ownIndex = successors.indexOf(self);
+        return IntStream.rangeClosed(1, successors.size())
+                .mapToObj(distance -> successors.get((ownIndex + distance) % successors.size()))
+                .filter(member -> member != self)
+                .limit(WITNESS_COUNT)
+                .toList();
     }
 
     private static LongStream streamSuccessors(ClusterView view) {

@@ -3,37 +3,35 @@ package io.epochstore.server.controller;
 import java.time.Duration;
 import java.util.OptionalLong;
 
-/** Measures whether an event is more recent than a fixed duration. Not thread-safe. */
+/** A period that ends at a deadline. Not thread-safe. */
 final class Timer {
-    private final Duration duration;
-    private OptionalLong startNanos = OptionalLong.empty();
-
-    Timer(Duration duration) {
-        this.duration = duration;
-    }
+    private OptionalLong deadlineNanos = OptionalLong.empty();
 
     /** Returns whether the timer is running or has expired. */
     boolean isStarted() {
-        return startNanos.isPresent();
+        return deadlineNanos.isPresent();
     }
 
     boolean isRunning(long nowNanos) {
-        return startNanos.isPresent() && nowNanos - startNanos.getAsLong() < duration.toNanos();
+        return deadlineNanos.isPresent() && nowNanos - deadlineNanos.getAsLong() < 0;
     }
 
     /** Starts the timer if it is not started, and returns whether it has expired. */
-    boolean pollExpired(long nowNanos) {
+    boolean pollExpired(Duration duration, long nowNanos) {
         if (!isStarted()) {
-            restart(nowNanos);
+            extendDeadline(duration, nowNanos);
         }
         return !isRunning(nowNanos);
     }
 
-    void restart(long nowNanos) {
-        startNanos = OptionalLong.of(nowNanos);
+    /** Makes the timer run for at least {@code duration}. */
+    void extendDeadline(Duration duration, long nowNanos) {
+        if (!isRunning(nowNanos + duration.toNanos())) {
+            deadlineNanos = OptionalLong.of(nowNanos + duration.toNanos());
+        }
     }
 
     void clear() {
-        startNanos = OptionalLong.empty();
+        deadlineNanos = OptionalLong.empty();
     }
 }

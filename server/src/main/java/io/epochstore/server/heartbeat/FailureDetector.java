@@ -2,10 +2,13 @@ package io.epochstore.server.heartbeat;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Cancellable;
+import io.grpc.Status;
+import java.net.ConnectException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -27,8 +30,8 @@ public final class FailureDetector {
     /** Extra time for the first heartbeat, which includes connection setup and class loading. */
     private static final int STARTUP_TICKS = 15;
 
-    /** A stream that ends is reopened at once, so one connection reset is not a failure. */
-    private static final int REFUSAL_COUNT = 2;
+    /** A process that is exiting may reset one more connection before its port refuses them. */
+    private static final int IMMEDIATE_RECONNECT_COUNT = 2;
 
     private static final int RECONNECT_INTERVAL_TICKS = 5;
 
@@ -51,6 +54,12 @@ public final class FailureDetector {
     public PeerHealth getHealth(long incarnation) {
         PeerMonitor monitor = monitors.get(incarnation);
         return monitor == null ? PeerHealth.Missing.UNKNOWN : monitor.health;
+    }
+
+    /** Returns whether the peer is alive, and not even half of the silence timeout has elapsed. */
+    public boolean hasRecentHeartbeat(long incarnation) {
+        PeerMonitor monitor = monitors.get(incarnation);
+        return monitor != null && monitor.health.isAlive() && !monitor.isOverdue();
     }
 
     /** Monitors only {@code peers}. New ones beyond {@code maxNewPeersPerTick} wait for a call in a later tick. */
@@ -84,25 +93,35 @@ public final class FailureDetector {
      * it is in the minority, before it fails over the first of them.
      */
     private void suspectOverdueMajority(List<PeerMonitor> peers) {
-        List<PeerMonitor> overdue = peers.stream()
-                .filter(monitor -> 2 * monitor.silentTicks > SILENCE_TICKS)
-                .toList();
+        List<PeerMonitor> overdue =
+                peers.stream().filter(PeerMonitor::isOverdue).toList();
         if (2 * overdue.size() > peers.size()) {
             overdue.forEach(monitor -> monitor.setMissing(PeerHealth.Missing.SILENT));
         }
     }
 
-    /** Returns {@code heartbeat} without the counters that differ in every heartbeat of a busy member. */
+    /** Returns {@code heartbeat} without the fields that change too often to justify an immediate evaluation. */
     private static Heartbeat clearCounters(Heartbeat heartbeat) {
-        Heartbeat.Builder states = heartbeat.toBuilder().clearMaxAppendLatencyMillis();
+        Heartbeat.Builder states = heartbeat.toBuilder()
+                .clearMaxAppendLatencyMillis()
+                .clearWorkingController()
+                .clearReceivesAppends();
         for (HostedContainer.Builder container : states.getContainersBuilderList()) {
             container
                     .clearLoadBytesPerSecond()
+                    .clearAppendCount()
+                    .clearWaitMillis()
                     .getPositionBuilder()
                     .clearJournalOffset()
                     .clearLogOffset();
         }
         return states.build();
+    }
+
+    /** Timeouts and unreachable networks are a {@link ConnectException} too, and only the message has the error code. */
+    private static boolean isConnectionRefused(Status status) {
+        return status.getCause() instanceof ConnectException failure
+                && Strings.nullToEmpty(failure.getMessage()).contains("Connection refused");
     }
 
     private static final class HeartbeatStream {
@@ -124,16 +143,18 @@ public final class FailureDetector {
             this.peer = peer;
         }
 
+        boolean isOverdue() {
+            return 2 * silentTicks > SILENCE_TICKS;
+        }
+
         void onTick() {
             silentTicks++;
-            if (closedStreamCount >= REFUSAL_COUNT) {
-                if (silentTicks % RECONNECT_INTERVAL_TICKS == 0) {
-                    openStream();
-                }
-            } else if (silentTicks > 0 && silentTicks % SILENCE_TICKS == 0) {
+            if (silentTicks > 0 && silentTicks % SILENCE_TICKS == 0) {
                 setMissing(PeerHealth.Missing.SILENT);
                 // After a partition, a new connection recovers sooner than TCP retransmission does. Under congestion
                 // the existing one does, so it stays open.
+                openStream();
+            } else if (streams.isEmpty() && (health.isAlive() || silentTicks % RECONNECT_INTERVAL_TICKS == 0)) {
                 openStream();
             }
         }
@@ -147,7 +168,7 @@ public final class FailureDetector {
             stream.call = transport.watchHeartbeats(
                     peer,
                     heartbeat -> executeIfOpen(stream, () -> onHeartbeat(stream, heartbeat)),
-                    () -> executeIfOpen(stream, this::onStreamClosed));
+                    status -> executeIfOpen(stream, () -> onStreamClosed(stream, status)));
         }
 
         void closeStreams() {
@@ -166,7 +187,8 @@ public final class FailureDetector {
 
         private void onHeartbeat(HeartbeatStream stream, Heartbeat heartbeat) {
             if (heartbeat.getIncarnation() != peer.getIncarnation()) {
-                onStreamClosed();
+                closeStreams();
+                setMissing(PeerHealth.Missing.REFUSED);
                 return;
             }
             streams.remove(stream);
@@ -183,17 +205,19 @@ public final class FailureDetector {
             }
         }
 
-        private void onStreamClosed() {
-            closeStreams();
-            if (++closedStreamCount < REFUSAL_COUNT) {
+        private void onStreamClosed(HeartbeatStream stream, Status status) {
+            streams.remove(stream);
+            if (isConnectionRefused(status)) {
+                // Unless the peer has just closed a working stream, a firewall or a wrong DNS record may be the cause.
+                setMissing(health.isAlive() ? PeerHealth.Missing.REFUSED : PeerHealth.Missing.SILENT);
+            } else if (streams.isEmpty() && ++closedStreamCount <= IMMEDIATE_RECONNECT_COUNT) {
                 openStream();
-            } else {
-                setMissing(PeerHealth.Missing.REFUSED);
             }
         }
 
+        /** Only a heartbeat disproves a crash. */
         private void setMissing(PeerHealth.Missing reason) {
-            if (!health.equals(reason)) {
+            if (!health.equals(reason) && !health.equals(PeerHealth.Missing.REFUSED)) {
                 health = reason;
                 onChange.run();
             }

@@ -3,11 +3,16 @@ package io.epochstore.server.heartbeat;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.StoreHealth;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** What one member has observed of another. */
 public sealed interface PeerHealth {
     long CONGESTED_LATENCY_MILLIS = 1_000;
+
+    /** A container that has waited this long to open or to commit is stalled. */
+    Duration STALL_TIMEOUT = Duration.ofSeconds(6);
 
     /** The peer sent {@code heartbeat} recently. */
     record Alive(Heartbeat heartbeat) implements PeerHealth {}
@@ -16,10 +21,26 @@ public sealed interface PeerHealth {
     enum Missing implements PeerHealth {
         /** The peer is not monitored, or its first heartbeat is not due yet. */
         UNKNOWN,
-        /** The peer is paused or partitioned, or the observer is partitioned. */
+        /** The peer is paused or partitioned, or the observer cannot connect to it, whatever the error. */
         SILENT,
-        /** Its address refuses connections or belongs to another process. */
-        REFUSED
+        /** It has crashed: its stream ended and the next connection was refused, or another process has its address. */
+        REFUSED;
+
+        @Override
+        public Heartbeat heartbeat() {
+            return Heartbeat.getDefaultInstance();
+        }
+    }
+
+    /** Returns the latest heartbeat, or an empty one if the peer is missing. */
+    Heartbeat heartbeat();
+
+    default boolean isAlive() {
+        return this instanceof Alive;
+    }
+
+    default boolean isSilent() {
+        return equals(Missing.SILENT);
     }
 
     /** Returns whether the peer is alive and reports one of {@code healths}. */
@@ -30,21 +51,36 @@ public sealed interface PeerHealth {
     /** Returns whether the peer is alive, but its appends or store requests have recently been slow. */
     default boolean isCongested() {
         return hasStoreHealth(StoreHealth.SUSPECT, StoreHealth.UNREACHABLE)
-                || getAppendLatencyMillis() > CONGESTED_LATENCY_MILLIS;
+                || heartbeat().getMaxAppendLatencyMillis() > CONGESTED_LATENCY_MILLIS;
     }
 
-    /** Returns the latency of the peer's slowest recent append, or 0 if there is none or the peer is missing. */
-    default long getAppendLatencyMillis() {
-        return this instanceof Alive(Heartbeat heartbeat) ? heartbeat.getMaxAppendLatencyMillis() : 0;
+    /** Like {@link #isCongested}, but also true during a slow commit or takeover. */
+    default boolean isWaitingForStore() {
+        return isCongested() || getMaxWaitMillis() > CONGESTED_LATENCY_MILLIS;
     }
 
-    /** Returns the total load of the containers that the peer serves, or 0 if it is missing. */
+    default boolean isStalled() {
+        return getMaxWaitMillis() >= STALL_TIMEOUT.toMillis();
+    }
+
+    default Optional<HostedContainer> findContainer(int containerId) {
+        return heartbeat().getContainersList().stream()
+                .filter(container -> container.getContainerId() == containerId)
+                .findFirst();
+    }
+
+    /** Returns the total load of the containers that the peer serves. */
     default long getLoadBytesPerSecond() {
-        return this instanceof Alive(Heartbeat heartbeat)
-                ? heartbeat.getContainersList().stream()
-                        .mapToLong(HostedContainer::getLoadBytesPerSecond)
-                        .sum()
-                : 0;
+        return heartbeat().getContainersList().stream()
+                .mapToLong(HostedContainer::getLoadBytesPerSecond)
+                .sum();
+    }
+
+    private long getMaxWaitMillis() {
+        return heartbeat().getContainersList().stream()
+                .mapToLong(HostedContainer::getWaitMillis)
+                .max()
+                .orElse(0);
     }
 
     default boolean isFailed() {

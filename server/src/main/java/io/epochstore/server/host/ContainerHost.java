@@ -11,20 +11,26 @@ import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.heartbeat.PeerHealth;
 import io.epochstore.server.metrics.NodeMetrics;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The containers of one node. Thread-safe. */
 public final class ContainerHost implements AutoCloseable {
     private static final int MAX_TAKEOVER_REPORTS = 4096;
 
     private final List<ContainerSupervisor> supervisors;
+
+    /** Indexed by container id. Confined to the cluster agent's thread. */
+    private final List<ProgressMeter> progressMeters;
+
     private final NodeMetrics metrics;
     private final Queue<TakeoverReport> takeovers =
             Queues.synchronizedQueue(EvictingQueue.create(MAX_TAKEOVER_REPORTS));
@@ -32,6 +38,8 @@ public final class ContainerHost implements AutoCloseable {
 
     /** Confined to the coordinator's thread. */
     private Assignment appliedAssignment;
+
+    private volatile long stalledCount;
 
     /** A container that serves, with its recent ingest rate. */
     public record ServingContainer(ContainerStatus status, long appendBytesPerSecond) {}
@@ -44,11 +52,13 @@ public final class ContainerHost implements AutoCloseable {
                         0, context.coordinator().getView().assignment().getContainersCount())
                 .mapToObj(containerId -> new ContainerSupervisor(containerId, context, listener))
                 .toList();
+        this.progressMeters =
+                Stream.generate(ProgressMeter::new).limit(supervisors.size()).toList();
         this.appliedAssignment = context.coordinator().getView().assignment();
         context.coordinator().addListener(view -> applyAssignment(view.assignment(), context.routingTable()));
     }
 
-    /** Runs {@code listener}, which must not block, whenever a container starts or stops serving. */
+    /** Runs {@code listener}, which must not block, whenever a container starts or stops serving or stalling. */
     public void addStateListener(Runnable listener) {
         stateListeners.add(listener);
     }
@@ -60,6 +70,35 @@ public final class ContainerHost implements AutoCloseable {
     /** Returns the number of containers whose latest prefetch or takeover failed. */
     public long countFailedContainers() {
         return supervisors.stream().filter(ContainerSupervisor::hasOpenFailure).count();
+    }
+
+    /** Returns the number of containers that have waited for {@link PeerHealth#STALL_TIMEOUT} to open or to commit. */
+    public long countStalledContainers() {
+        return stalledCount;
+    }
+
+    /** Measures progress. Each call counts as {@code interval}, so that a pause of the process is no stall. */
+    public void onTick(Duration interval) {
+        boolean anyOpened = false;
+        for (int containerId = 0; containerId < supervisors.size(); containerId++) {
+            ContainerSupervisor supervisor = supervisors.get(containerId);
+            Optional<ContainerStatus> status = supervisor.getTenure().flatMap(Tenure::getServingStatus);
+            if (status.isPresent() && !status.get().isDamaged()) {
+                anyOpened |= progressMeters.get(containerId).recordServing(status.get(), interval);
+            } else {
+                progressMeters.get(containerId).recordNotServing(supervisor.mustServe(), interval);
+            }
+        }
+        if (anyOpened) {
+            progressMeters.forEach(ProgressMeter::recordOtherTakeover);
+        }
+        long count = progressMeters.stream()
+                .filter(meter -> meter.getWaitMillis() >= PeerHealth.STALL_TIMEOUT.toMillis())
+                .count();
+        if (count != stalledCount) {
+            stalledCount = count;
+            stateListeners.forEach(Runnable::run);
+        }
     }
 
     public int getContainerCount() {
@@ -99,19 +138,10 @@ public final class ContainerHost implements AutoCloseable {
 
     /** Samples the load of each container, and returns the entries of a heartbeat. */
     public List<HostedContainer> sampleContainers() {
-        List<HostedContainer> reports = new ArrayList<>();
-        for (int containerId = 0; containerId < supervisors.size(); containerId++) {
-            ContainerSupervisor supervisor = supervisors.get(containerId);
-            if (supervisor.hasOpenFailure()) {
-                reports.add(HostedContainer.newBuilder()
-                        .setContainerId(containerId)
-                        .setState(HostedContainer.State.FAILED)
-                        .build());
-            } else {
-                supervisor.getTenure().flatMap(ContainerHost::sampleContainer).ifPresent(reports::add);
-            }
-        }
-        return reports;
+        return IntStream.range(0, supervisors.size())
+                .mapToObj(this::sampleContainer)
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     public List<ServingContainer> getServingContainers() {
@@ -155,14 +185,27 @@ public final class ContainerHost implements AutoCloseable {
         appliedAssignment = assignment;
     }
 
-    private static Optional<HostedContainer> sampleContainer(Tenure tenure) {
+    private Optional<HostedContainer> sampleContainer(int containerId) {
+        ContainerSupervisor supervisor = supervisors.get(containerId);
+        long waitMillis = progressMeters.get(containerId).getWaitMillis();
+        boolean failed = supervisor.hasOpenFailure();
+        Optional<HostedContainer.Builder> report =
+                failed ? Optional.empty() : supervisor.getTenure().flatMap(ContainerHost::sampleInstance);
+        if (report.isEmpty() && (failed || waitMillis > 0)) {
+            report = Optional.of(HostedContainer.newBuilder()
+                    .setState(failed ? HostedContainer.State.FAILED : HostedContainer.State.OPENING));
+        }
+        return report.map(builder ->
+                builder.setContainerId(containerId).setWaitMillis(waitMillis).build());
+    }
+
+    private static Optional<HostedContainer.Builder> sampleInstance(Tenure tenure) {
         return tenure.getServingStatus()
                 .map(status -> HostedContainer.newBuilder()
-                        .setContainerId(status.containerId())
                         .setState(HostedContainer.State.SERVING)
                         .setPosition(Hints.toPosition(status.hint()))
                         .setLoadBytesPerSecond(tenure.sampleLoad(status))
-                        .build());
+                        .setAppendCount(status.load().appendCount()));
     }
 
     private final class SupervisorListener implements ContainerSupervisor.Listener {

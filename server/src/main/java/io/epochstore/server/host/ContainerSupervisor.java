@@ -104,6 +104,17 @@ final class ContainerSupervisor {
         return getTenure().map(current -> current.getContainer().getStatus());
     }
 
+    /** Returns whether clients wait for this node to open the container, and another node might open it sooner. */
+    boolean mustServe() {
+        RequestException failure = openFailure;
+        boolean opening = getStatus()
+                .filter(status -> status.state() == ContainerStatus.State.OPENING)
+                .isPresent();
+        return (opening || roles.getRole() == Role.OWNER)
+                && !isDamaged()
+                && (failure == null || failure.getReason() != ErrorReason.DATA_CORRUPTED);
+    }
+
     /** Applies the coordinator's current view. */
     synchronized void applyAssignment() {
         Role role = roles.updateRole();

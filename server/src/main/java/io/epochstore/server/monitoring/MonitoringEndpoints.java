@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Suppliers;
+import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.server.monitoring.Endpoint.Access;
 import io.epochstore.server.monitoring.Endpoint.Response;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -59,13 +60,16 @@ public final class MonitoringEndpoints {
         return completedFuture(new Response(OK, "text/plain; version=0.0.4; charset=utf-8", registry.scrape()));
     }
 
-    /** Ignores ZooKeeper and the store, since a restart repairs neither. */
+    /** Ignores ZooKeeper, and a stall until another node has served the container, since a restart repairs neither. */
     private CompletableFuture<Response> checkLiveness() {
-        return node.eventLoops()
-                .whenResponsive()
+        if (node.context().coordinator().getView().getExclusion(node.context().self()) == Exclusion.STALLED) {
+            return completedFuture(Response.ofText(SERVICE_UNAVAILABLE, "a container stalled only on this node"));
+        }
+        return node.responsiveness()
+                .get()
                 .thenApply(_ -> Response.ofText(OK, "live"))
                 .completeOnTimeout(
-                        Response.ofText(SERVICE_UNAVAILABLE, "an event loop is blocked"),
+                        Response.ofText(SERVICE_UNAVAILABLE, "an event loop or the cluster agent is blocked"),
                         LIVENESS_TIMEOUT_SECONDS,
                         TimeUnit.SECONDS);
     }
@@ -74,6 +78,8 @@ public final class MonitoringEndpoints {
         return completedFuture(
                 node.readiness().getAsBoolean()
                         ? Response.ofText(OK, "ready")
-                        : Response.ofText(SERVICE_UNAVAILABLE, "the node is draining, or is not a live member"));
+                        : Response.ofText(
+                                SERVICE_UNAVAILABLE,
+                                "the node is draining, excluded or stalled, or is not a live member"));
     }
 }

@@ -2,6 +2,7 @@ package io.epochstore.server.monitoring;
 
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.GcStatus;
+import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.host.ContainerHost.ServingContainer;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -33,8 +34,14 @@ final class StateMetrics {
         var appendBudget = node.context().factory().getAppendBudget();
         addNodeGauge(
                 "ready",
-                "1 if the node is a live member and not draining",
+                "1 if /readyz answers 200",
                 () -> toNumber(node.readiness().getAsBoolean()));
+        addNodeGauge(
+                "excluded",
+                "1 while the controller excludes the node from placement",
+                () -> toNumber(coordinator.getView().getExclusion(node.context().self()) != Exclusion.NOT_EXCLUDED));
+        addNodeGauge(
+                "stalled.containers", "Containers that neither open nor commit", node.host()::countStalledContainers);
         addNodeGauge("zookeeper.reachable", "1 if ZooKeeper answers the node", () -> toNumber(!coordinator.isStale()));
         addNodeGauge(
                 "store.reachable",

@@ -9,5 +9,10 @@ public enum Availability {
     /** Keeps its containers, is not balanced, and receives more only if no member is accepting or congested. */
     DEGRADED,
     /** Hands off its containers and receives none. */
-    DRAINING
+    DRAINING;
+
+    /** Returns whether failover and drain may choose the member although there are others. */
+    public boolean isDestination() {
+        return this == ACCEPTING || this == CONGESTED;
+    }
 }

@@ -49,7 +49,7 @@ final class MemberLoad {
         return member;
     }
 
-    /** Returns the load by which members are compared, which includes the penalty of a slow one. */
+    /** Returns the load by which members are compared, which includes the penalty of a new process. */
     double getLoad() {
         return load + penalty;
     }

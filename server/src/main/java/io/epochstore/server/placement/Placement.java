@@ -32,25 +32,16 @@ public final class Placement {
     private final double meanLoad;
 
     private Placement(
-            List<ContainerPlacement> current,
-            Map<Long, Availability> liveMembers,
-            LongFunction<MemberHistory> histories) {
+            List<ContainerPlacement> current, Map<Long, Availability> liveMembers, LongFunction<Uptime> uptimes) {
         this.liveMembers = liveMembers;
-        boolean onlyDegraded = !liveMembers.containsValue(Availability.ACCEPTING)
-                && !liveMembers.containsValue(Availability.CONGESTED);
+        boolean onlyDegraded = liveMembers.values().stream().noneMatch(Availability::isDestination);
         liveMembers.forEach((member, availability) -> {
             if (availability != Availability.DRAINING && (onlyDegraded || availability != Availability.DEGRADED)) {
                 destinations.put(
-                        member,
-                        new MemberLoad(
-                                member,
-                                availability == Availability.CONGESTED,
-                                histories.apply(member).uptime()));
+                        member, new MemberLoad(member, availability == Availability.CONGESTED, uptimes.apply(member)));
             }
         });
         this.meanLoad = current.stream().mapToDouble(ContainerPlacement::load).sum() / Math.max(1, destinations.size());
-        destinations.forEach(
-                (member, load) -> load.addPenalty(histories.apply(member).loadPenaltyRatio() * meanLoad));
         for (ContainerPlacement container : current) {
             int index = containers.size();
             checkArgument(
@@ -76,10 +67,8 @@ public final class Placement {
      * @param liveMembers every member that is not failed
      */
     public static List<ContainerPlacement> planPlacement(
-            List<ContainerPlacement> current,
-            Map<Long, Availability> liveMembers,
-            LongFunction<MemberHistory> histories) {
-        var placement = new Placement(current, liveMembers, histories);
+            List<ContainerPlacement> current, Map<Long, Availability> liveMembers, LongFunction<Uptime> uptimes) {
+        var placement = new Placement(current, liveMembers, uptimes);
         if (!placement.destinations.isEmpty()) {
             boolean assigned = placement.assignUnownedContainers();
             placement.drainMembers();

@@ -41,12 +41,12 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport {
     }
 
     @Override
-    public Cancellable watchHeartbeats(Member peer, Consumer<Heartbeat> onHeartbeat, Runnable onClosed) {
+    public Cancellable watchHeartbeats(Member peer, Consumer<Heartbeat> onHeartbeat, Consumer<Status> onClosed) {
         ManagedChannel channel = channels.openChannel(peer.getPeerAddress());
         createStub(channel)
                 .watchHeartbeats(
                         WatchHeartbeatsRequest.getDefaultInstance(),
-                        new CallObserver<>(channel, onHeartbeat, _ -> onClosed.run()));
+                        new CallObserver<>(channel, onHeartbeat, onClosed));
         return channel::shutdownNow;
     }
 

@@ -75,6 +75,35 @@ class CoordinatorTest {
     }
 
     @Test
+    void memberRestoresAssignmentThatZooKeeperRolledBack() throws Exception {
+        String assignmentPath = "/epochstore/cluster/assignment";
+        String changesPath = "/epochstore/cluster/changes";
+        try (Coordinator member = startCoordinator(1, RetentionPause.INITIAL);
+                CuratorFramework curator =
+                        CuratorFrameworkFactory.newClient(zooKeeper.getAddress().toString(), new RetryNTimes(0, 0))) {
+            curator.start();
+            member.updateAssignment(member::getView, assignment -> assignment.setController(1));
+            var rollback = List.of(
+                    curator.transactionOp()
+                            .setData()
+                            .forPath(assignmentPath, curator.getData().forPath(assignmentPath)),
+                    curator.transactionOp()
+                            .setData()
+                            .forPath(changesPath, curator.getData().forPath(changesPath)));
+            member.updateAssignment(member::getView, assignment -> assignment.setController(2));
+
+            curator.transaction().forOperations(rollback);
+
+            assertThat(member.readFreshView().join().assignment().getController())
+                    .isEqualTo(2);
+            try (Coordinator newMember = startCoordinator(1, RetentionPause.INITIAL)) {
+                assertThat(newMember.getView().assignment())
+                        .isEqualTo(member.getView().assignment());
+            }
+        }
+    }
+
+    @Test
     void failedSyncIsReported() throws Exception {
         try (CuratorFramework curator = CuratorFrameworkFactory.newClient(
                 zooKeeper.getAddress().toString(), 6_000, 100, new RetryNTimes(0, 0))) {

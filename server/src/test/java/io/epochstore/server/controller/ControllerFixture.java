@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A controller, member 1, with two further members on simulated time. Tests change the fields to inject faults. */
@@ -26,6 +27,7 @@ abstract class ControllerFixture {
     final Map<Long, StoreHealth> storeHealths = new HashMap<>();
     final Map<Long, PeerHealth.Missing> failures = new HashMap<>();
     final Map<Integer, Long> loadsByContainer = new HashMap<>();
+    final Map<Long, Consumer<Heartbeat.Builder>> heartbeatEdits = new HashMap<>();
     Assignment assignment = ClusterView.createEmpty(CONTAINER_COUNT).assignment();
     HostedContainer.State targetState = HostedContainer.State.SERVING;
     long slowMember;
@@ -126,6 +128,7 @@ abstract class ControllerFixture {
                         .setLogOffset(nowNanos);
             }
         }
+        heartbeatEdits.getOrDefault(member, _ -> {}).accept(heartbeat);
         return new PeerHealth.Alive(heartbeat.build());
     }
 }

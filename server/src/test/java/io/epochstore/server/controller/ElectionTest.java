@@ -3,6 +3,7 @@ package io.epochstore.server.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.heartbeat.FailureDetector;
 import io.epochstore.server.heartbeat.HeartbeatTransport;
@@ -10,6 +11,7 @@ import io.epochstore.server.heartbeat.PeerHealth;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -42,20 +44,23 @@ class ElectionTest extends ControllerFixture {
     }
 
     @Test
-    void congestedMemberReplacesSilentControllerOnlyAfterDelay() {
+    void memberDoesNotReplaceControllerThatItsWitnessHears() {
         controller = new Controller(3);
         failures.put(1L, PeerHealth.Missing.SILENT);
         storeHealths.put(3L, StoreHealth.SUSPECT);
+        heartbeatEdits.put(2L, heartbeat -> heartbeat.setWorkingController(1));
+        assertThat(mayClaimWithinSeconds(60)).isFalse();
 
-        assertThat(mayClaimWithinSeconds(14)).isFalse();
-        assertThat(mayClaimWithinSeconds(1)).isTrue();
+        heartbeatEdits.clear();
+        assertThat(mayClaimWithinSeconds(0)).isTrue();
     }
 
     @Test
     void firstHealthySuccessorClaimsWithoutDelay() {
-        assertThat(Election.mayClaim(createView(), 2, getHealth(1), true)).isFalse();
-        assertThat(Election.mayClaim(createView(), 2, PeerHealth.Missing.SILENT, true))
-                .isTrue();
+        controller = new Controller(2);
+        assertThat(mayClaimWithinSeconds(10)).isFalse();
+        failures.put(1L, PeerHealth.Missing.SILENT);
+        assertThat(mayClaimWithinSeconds(0)).isTrue();
         assertThat(Election.getClaimDelayTicks(createView(), 3, this::getHealth))
                 .isOne();
 
@@ -68,25 +73,83 @@ class ElectionTest extends ControllerFixture {
     void partitionedMemberDoesNotReplaceController() {
         failures.put(2L, PeerHealth.Missing.SILENT);
         runStep();
+        controller = new Controller(2);
+        failures.clear();
+        failures.put(1L, PeerHealth.Missing.SILENT);
 
-        assertThat(Election.mayClaim(createView(), 2, PeerHealth.Missing.SILENT, true))
-                .isFalse();
+        assertThat(mayClaimWithinSeconds(60)).isFalse();
     }
 
     @Test
-    void memberThatMonitorsOnlyControllerWaitsLongerThanItsOwnFailoverTakes() {
+    void memberThatMonitorsOnlyControllerClaimsOnlyIfItReachesItsWitnesses() {
         registerMember(4, "node-4");
         runStep();
+        controller = new Controller(4);
+        failures.putAll(
+                Map.of(1L, PeerHealth.Missing.SILENT, 2L, PeerHealth.Missing.UNKNOWN, 3L, PeerHealth.Missing.UNKNOWN));
+        assertThat(mayClaimWithinSeconds(60)).isFalse();
 
-        failures.put(1L, PeerHealth.Missing.SILENT);
-        assertThat(Election.getClaimDelayTicks(createView(), 2, this::getHealth))
-                .isZero();
-        assertThat(Election.getClaimDelayTicks(createView(), 4, this::getHealth))
-                .isGreaterThan(FailureDetector.SILENCE_TICKS);
+        failures.remove(2L);
+        assertThat(mayClaimWithinSeconds(0)).isTrue();
 
-        failures.put(1L, PeerHealth.Missing.REFUSED);
+        failures.putAll(Map.of(1L, PeerHealth.Missing.REFUSED, 2L, PeerHealth.Missing.UNKNOWN));
+        assertThat(mayClaimWithinSeconds(0)).isTrue();
         assertThat(Election.getClaimDelayTicks(createView(), 4, this::getHealth))
                 .isEqualTo(2);
+    }
+
+    @Test
+    void candidateMonitorsFourWitnessesInLargeCluster() {
+        for (long member = 4; member <= 10; member++) {
+            registerMember(member, "node-" + member);
+            runStep();
+        }
+
+        assertThat(Election.selectMonitoredPeers(createView(), 8, false))
+                .map(Member::getIncarnation)
+                .containsExactly(1L);
+        assertThat(Election.selectMonitoredPeers(createView(), 8, true))
+                .map(Member::getIncarnation)
+                .containsExactly(1L, 2L, 3L, 9L, 10L);
+    }
+
+    @Test
+    void resignedControllerIsReplacedAndReceivesNoFailover() {
+        controller = new Controller(2);
+        failures.put(3L, PeerHealth.Missing.REFUSED);
+        heartbeatEdits.put(1L, heartbeat -> heartbeat.setResigned(true).setZookeeperUnreachable(true));
+        heartbeatEdits.put(2L, heartbeat -> heartbeat.setResigned(true));
+        assertThat(mayClaimWithinSeconds(60)).isFalse();
+
+        heartbeatEdits.remove(2L);
+        assertThat(mayClaimWithinSeconds(0)).isTrue();
+        runStep();
+        assertThat(List.of(1L, 2L, 3L)).map(this::countContainers).containsExactly(4L, 8L, 0L);
+    }
+
+    @Test
+    void controllerResignsIfMostPeersAreSilentButNotIfTheyCrashed() {
+        failures.putAll(Map.of(2L, PeerHealth.Missing.SILENT, 3L, PeerHealth.Missing.REFUSED));
+        assertThat(controller.shouldResign(createView(), this::getHealth, nowNanos))
+                .isFalse();
+
+        failures.put(3L, PeerHealth.Missing.SILENT);
+        assertThat(controller.shouldResign(createView(), this::getHealth, nowNanos))
+                .isTrue();
+    }
+
+    @Test
+    void processThatReplacesItsCrashedPredecessorResignsUntilItIsWarm() {
+        controller = new Controller(4);
+        failures.put(1L, PeerHealth.Missing.REFUSED);
+        registerMember(4, "node-1");
+        runForSeconds(1);
+        assertThat(controller.shouldResign(createView(), this::getHealth, nowNanos))
+                .isTrue();
+
+        runForSeconds(30);
+        assertThat(controller.shouldResign(createView(), this::getHealth, nowNanos))
+                .isFalse();
     }
 
     @Test
@@ -143,7 +206,7 @@ class ElectionTest extends ControllerFixture {
         };
         new FailureDetector(transport, Runnable::run, () -> {})
                 .setMonitoredPeers(
-                        Election.selectMonitoredPeers(createView(), self),
+                        Election.selectMonitoredPeers(createView(), self, false),
                         Election.getMaxNewPeersPerTick(createView(), self));
         return peers;
     }

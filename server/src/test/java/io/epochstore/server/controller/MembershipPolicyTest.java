@@ -2,8 +2,10 @@ package io.epochstore.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.heartbeat.PeerHealth;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -114,6 +116,47 @@ class MembershipPolicyTest extends ControllerFixture {
         assertThat(countContainers(5)).isZero();
         runForSeconds(10);
         assertThat(countContainers(5)).isPositive();
+    }
+
+    @Test
+    void newControllerFailsNobodyOverBeforeItHearsHalfOfMembers() {
+        failures.putAll(Map.of(2L, PeerHealth.Missing.SILENT, 3L, PeerHealth.Missing.UNKNOWN));
+        assertNothingMoves();
+    }
+
+    @Test
+    void resumedProcessIsNotLiveWhileItsReplacementIs() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        registerMember(4, "node-2");
+        runForSeconds(1);
+        failures.clear();
+        runForSeconds(60);
+        assertThat(getLiveIncarnations()).containsExactly(1L, 3L, 4L);
+
+        failures.put(4L, PeerHealth.Missing.REFUSED);
+        runStep();
+        assertThat(getLiveIncarnations()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void secondProcessDisplacesOnlyDrainedOne() {
+        registerMember(4, "node-2");
+        assertNothingMoves();
+        assertThat(getLiveIncarnations()).containsExactly(1L, 2L, 3L);
+
+        Assignment.Builder next = assignment.toBuilder();
+        next.getMembersBuilder(1).setDraining(true);
+        assignment = next.build();
+        runStep();
+        assertThat(getLiveIncarnations()).containsExactly(1L, 2L, 3L);
+        runForSeconds(1);
+        assertThat(getLiveIncarnations()).containsExactly(1L, 3L, 4L);
+    }
+
+    private List<Long> getLiveIncarnations() {
+        return createView().getLiveMembers().stream()
+                .map(entry -> entry.getMember().getIncarnation())
+                .toList();
     }
 
     private void crashAndRestart(long oldIncarnation, long newIncarnation, String nodeId) {

@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
+import io.grpc.Status;
+import io.netty.channel.ConnectTimeoutException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.SocketException;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,6 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class FailureDetectorTest {
     private static final long PEER = 7;
@@ -22,12 +31,24 @@ class FailureDetectorTest {
     private final FailureDetector detector = new FailureDetector(
             (_, onHeartbeat, onClosed) -> {
                 streams.add(new OpenStream(onHeartbeat, onClosed));
-                return onClosed::run;
+                return () -> onClosed.accept(Status.CANCELLED);
             },
             Runnable::run,
             changeCount::incrementAndGet);
 
-    private record OpenStream(Consumer<Heartbeat> onHeartbeat, Runnable onClosed) {}
+    private record OpenStream(Consumer<Heartbeat> onHeartbeat, Consumer<Status> onClosed) {
+        void failWith(IOException cause) {
+            onClosed.accept(Status.UNAVAILABLE.withCause(cause));
+        }
+
+        void resetConnection() {
+            failWith(new SocketException("Connection reset"));
+        }
+
+        void refuseConnection() {
+            failWith(new ConnectException("finishConnect(..) failed: Connection refused"));
+        }
+    }
 
     @BeforeEach
     void receiveFirstHeartbeat() {
@@ -38,12 +59,42 @@ class FailureDetectorTest {
 
     @Test
     void resetIsRetriedAndRefusalFailsPeerWithoutTick() {
-        streams.getLast().onClosed().run();
+        streams.getLast().resetConnection();
         assertThat(detector.getHealth(PEER).isFailed()).isFalse();
 
-        streams.getLast().onClosed().run();
+        streams.getLast().refuseConnection();
         assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.REFUSED);
         assertThat(streams).hasSize(2);
+    }
+
+    static Stream<IOException> listObserverErrors() {
+        return Stream.of(
+                new UnknownHostException("node-7"),
+                new NoRouteToHostException("No route to host"),
+                new ConnectException("Network is unreachable"),
+                new ConnectTimeoutException("connection timed out"),
+                new SocketException("Too many open files"),
+                new SocketException("Connection reset"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listObserverErrors")
+    void errorOtherThanRefusalIsOnlySilence(IOException error) {
+        for (int tick = 0; tick < FailureDetector.SILENCE_TICKS; tick++) {
+            IntStream.range(0, 3).forEach(_ -> streams.getLast().failWith(error));
+            assertThat(detector.getHealth(PEER).isFailed()).isFalse();
+            detector.onTick();
+        }
+
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
+    }
+
+    @Test
+    void refusalAfterSilenceProvesNoCrash() {
+        IntStream.range(0, FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
+        IntStream.range(0, 3).forEach(_ -> streams.getLast().refuseConnection());
+
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
     }
 
     @Test
@@ -81,7 +132,7 @@ class FailureDetectorTest {
         streams.getFirst()
                 .onHeartbeat()
                 .accept(Heartbeat.newBuilder().setIncarnation(PEER).build());
-        streams.subList(1, 4).forEach(cancelled -> cancelled.onClosed().run());
+        streams.subList(1, 4).forEach(cancelled -> cancelled.resetConnection());
 
         assertThat(detector.getHealth(PEER)).isInstanceOf(PeerHealth.Alive.class);
     }
@@ -90,7 +141,7 @@ class FailureDetectorTest {
     void resetOfAllStreamsAfterPartitionIsNoRefusal() {
         IntStream.range(0, 3 * FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
 
-        List.copyOf(streams).forEach(stream -> stream.onClosed().run());
+        List.copyOf(streams).forEach(stream -> stream.resetConnection());
 
         assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
     }

@@ -75,7 +75,7 @@ class PlacementTest {
         cluster.members.remove(7L);
 
         for (ContainerPlacement after :
-                Placement.planPlacement(cluster.containers, cluster.members, _ -> new MemberHistory(Uptime.WARM, 0))) {
+                Placement.planPlacement(cluster.containers, cluster.members, _ -> Uptime.WARM)) {
             ContainerPlacement before = cluster.containers.get(after.containerId());
             assertThat(cluster.members).containsKey(after.owner());
             assertThat(after.equals(before)).isEqualTo(before.owner() != 7);
@@ -151,7 +151,7 @@ class PlacementTest {
 
         List<ContainerPlacement> planned = cluster.containers;
         for (int round = 0; round < 2; round++) {
-            planned = Placement.planPlacement(planned, cluster.members, _ -> new MemberHistory(Uptime.WARM, 0));
+            planned = Placement.planPlacement(planned, cluster.members, _ -> Uptime.WARM);
             assertThat(planned).filteredOn(ContainerPlacement::isMoving).hasSize(Placement.MAX_OUTGOING_HANDOFFS);
         }
         cluster.converge();
@@ -163,9 +163,7 @@ class PlacementTest {
         List<ContainerPlacement> moving = List.of(new ContainerPlacement(0, 1, 3, 1, true));
 
         assertThat(Placement.planPlacement(
-                        moving,
-                        Map.of(2L, Availability.ACCEPTING, 3L, Availability.ACCEPTING),
-                        _ -> new MemberHistory(Uptime.WARM, 0)))
+                        moving, Map.of(2L, Availability.ACCEPTING, 3L, Availability.ACCEPTING), _ -> Uptime.WARM))
                 .containsExactly(new ContainerPlacement(0, 3, NO_MEMBER, 1, true));
     }
 
@@ -212,7 +210,7 @@ class PlacementTest {
             int moveCount = 0;
             for (int round = 0; round < MAX_ROUNDS; round++) {
                 List<ContainerPlacement> next = Placement.planPlacement(
-                        containers, members, member -> new MemberHistory(uptimes.getOrDefault(member, Uptime.WARM), 0));
+                        containers, members, member -> uptimes.getOrDefault(member, Uptime.WARM));
                 if (next.equals(containers)) {
                     return moveCount;
                 }

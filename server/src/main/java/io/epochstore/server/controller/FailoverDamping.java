@@ -3,21 +3,19 @@ package io.epochstore.server.controller;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.LongPredicate;
 
 /**
- * The current and the recently refuted suspicions of one kind, over all members. Not thread-safe.
+ * Delays one kind of failover, for all members, while its suspicions are often false. Not thread-safe.
  *
  * <p>A suspicion is refuted when the same process recovers soon. Repeated refutations indicate congestion or CPU
  * starvation, which each failover makes worse. The kind is then <em>damped</em>: a suspicion counts only once it has
  * lasted for {@link #DAMPED_DELAY}. Suspicions that caused no failover are refuted too, so damping lasts as long as its
  * cause.
  */
-final class SuspicionHistory {
+final class FailoverDamping {
     static final Duration DAMPED_DELAY = Duration.ofSeconds(15);
-    static final Duration RETENTION = Duration.ofMinutes(1);
+
+    private static final Duration RETENTION = Duration.ofMinutes(1);
 
     /** A failover cannot shorten a stall that ends this soon after the suspicion. */
     private static final Duration SHORT_SUSPICION = Duration.ofSeconds(2);
@@ -26,26 +24,17 @@ final class SuspicionHistory {
     private static final int SHORT_REFUTATION_WEIGHT = 3;
     private static final int DAMPING_WEIGHT = 6;
 
-    private final Map<Long, Long> startNanosByMember = new HashMap<>();
-
     /** Oldest first. Suspicions that overlap probably have one cause, so only the first to end is recorded. */
     private final Deque<Refutation> refutations = new ArrayDeque<>();
 
-    private final Timer observedDamping = new Timer(RETENTION);
-    private final Timer inheritedDamping = new Timer(RETENTION);
+    private final Timer dampingPeriod = new Timer();
+    private boolean inherited;
 
     private record Refutation(long endNanos, int weight) {}
 
-    /** Starts a suspicion of {@code member}, unless one is in progress. */
-    void recordSuspicion(long member, long nowNanos) {
-        startNanosByMember.putIfAbsent(member, nowNanos);
-    }
-
-    /** Ends the suspicion of {@code member}, if any, because it is healthy. */
-    void recordRecovery(long member, long nowNanos) {
-        Long startNanos = startNanosByMember.remove(member);
-        if (startNanos == null
-                || nowNanos - startNanos >= DAMPED_DELAY.toNanos()
+    /** Records that a member that was suspected since {@code startNanos} is healthy. */
+    void recordRecovery(long startNanos, long nowNanos) {
+        if (nowNanos - startNanos >= DAMPED_DELAY.toNanos()
                 || (!refutations.isEmpty() && startNanos - refutations.getLast().endNanos() < 0)) {
             return;
         }
@@ -53,34 +42,26 @@ final class SuspicionHistory {
         boolean isShort = nowNanos - startNanos < SHORT_SUSPICION.toNanos();
         refutations.add(new Refutation(nowNanos, isShort ? SHORT_REFUTATION_WEIGHT : 1));
         if (refutations.stream().mapToInt(Refutation::weight).sum() >= DAMPING_WEIGHT) {
-            observedDamping.restart(nowNanos);
+            dampingPeriod.extendDeadline(RETENTION, nowNanos);
         }
-    }
-
-    /** Ends, without a refutation, the suspicion of each member that does not match {@code predicate}. */
-    void retainMembers(LongPredicate predicate) {
-        startNanosByMember.keySet().removeIf(member -> !predicate.test(member));
     }
 
     /** Follows the decision of another controller, which thus outlasts an election. */
     void inheritDamping(boolean damped, long nowNanos) {
         if (damped) {
-            inheritedDamping.restart(nowNanos);
-        } else {
-            inheritedDamping.clear();
+            dampingPeriod.extendDeadline(RETENTION, nowNanos);
+        } else if (inherited) {
+            dampingPeriod.clear();
         }
+        inherited = damped;
     }
 
     boolean isDamped(long nowNanos) {
-        return observedDamping.isRunning(nowNanos) || inheritedDamping.isRunning(nowNanos);
+        return dampingPeriod.isRunning(nowNanos);
     }
 
-    /** Returns whether a current suspicion of {@code member} justifies a failover. */
-    boolean isConfirmed(long member, long nowNanos) {
-        return !isDamped(nowNanos) || hasOutlastedDelay(member, nowNanos);
-    }
-
-    boolean hasOutlastedDelay(long member, long nowNanos) {
-        return nowNanos - startNanosByMember.getOrDefault(member, nowNanos) >= DAMPED_DELAY.toNanos();
+    /** Returns whether a suspicion that began at {@code startNanos} justifies a failover. */
+    boolean isConfirmed(long startNanos, long nowNanos) {
+        return !isDamped(nowNanos) || nowNanos - startNanos >= DAMPED_DELAY.toNanos();
     }
 }

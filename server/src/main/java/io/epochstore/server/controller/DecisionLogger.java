@@ -1,0 +1,113 @@
+package io.epochstore.server.controller;
+
+import com.google.common.collect.Maps;
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.Exclusion;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.heartbeat.PeerHealth;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs the controller's decisions once they are written. */
+final class DecisionLogger {
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+    private DecisionLogger() {}
+
+    /** Logs what the observer changed by writing {@code next}. */
+    static void logWrite(Observation cluster, Assignment next) {
+        Assignment previous = cluster.view().assignment();
+        if (previous.getController() != cluster.self()) {
+            LOG.info("This node is now the controller");
+        }
+        logDampingChange("missing heartbeats", previous.getSilenceFailoverDamped(), next.getSilenceFailoverDamped());
+        logDampingChange("an unreachable store", previous.getStoreFailoverDamped(), next.getStoreFailoverDamped());
+        Map<Member, MemberEntry> removed =
+                new LinkedHashMap<>(Maps.uniqueIndex(cluster.view().getLiveMembers(), MemberEntry::getMember));
+        for (MemberEntry entry : next.getMembersList()) {
+            if (!entry.getLive()) {
+                logDuplicate(entry.getMember(), previous, next);
+                continue;
+            }
+            MemberEntry previousEntry = removed.remove(entry.getMember());
+            if (previousEntry == null) {
+                LOG.info("Node {} is live", entry.getMember().getNodeId());
+            } else {
+                logExclusionChange(entry.getMember(), previousEntry.getExclusion(), entry.getExclusion());
+            }
+        }
+        removed.keySet().forEach(member -> logRemoval(member, cluster));
+    }
+
+    /** Logs what another controller has decided about {@code self}, where its operator will look first. */
+    static void logOwnChanges(Member self, ClusterView previous, ClusterView current) {
+        if (current.assignment().getController() != self.getIncarnation()) {
+            logDuplicate(self, previous.assignment(), current.assignment());
+            logExclusionChange(self, previous.getExclusion(self), current.getExclusion(self));
+        }
+    }
+
+    private static void logRemoval(Member member, Observation cluster) {
+        PeerHealth health = cluster.getHealth(member.getIncarnation());
+        if (cluster.view().hasContainers(member.getIncarnation())) {
+            String cause = health.isAlive() ? "another process has its id" : "its heartbeat stream is " + health;
+            LOG.info(
+                    "Failing over node {}: {}",
+                    member.getNodeId(),
+                    health.hasStoreHealth(StoreHealth.UNREACHABLE) ? "it cannot reach the store" : cause);
+        }
+        LOG.info("Node {} is no longer live", member.getNodeId());
+    }
+
+    private static void logDuplicate(Member member, Assignment previous, Assignment next) {
+        findLiveDuplicate(member, next)
+                .filter(_ -> findLiveDuplicate(member, previous).isEmpty())
+                .ifPresent(live -> LOG.warn(
+                        "Two processes have the node id {}. The one at {} serves nothing while the one at {} is live",
+                        member.getNodeId(),
+                        member.getPeerAddress(),
+                        live.getPeerAddress()));
+    }
+
+    /** Returns the live process that has the node id of {@code member}, if {@code member} is another admitted one. */
+    private static Optional<Member> findLiveDuplicate(Member member, Assignment assignment) {
+        return assignment.getMembersList().stream()
+                .filter(MemberEntry::getLive)
+                .map(MemberEntry::getMember)
+                .filter(other -> other.getNodeId().equals(member.getNodeId()) && !other.equals(member))
+                .filter(_ -> assignment.getMembersList().stream()
+                        .anyMatch(entry -> entry.getMember().equals(member)))
+                .findFirst();
+    }
+
+    private static void logExclusionChange(Member member, Exclusion previous, Exclusion current) {
+        if (current == previous) {
+            return;
+        }
+        String format = "Node {} is excluded from placement: {}";
+        switch (current) {
+            case STALLED ->
+                LOG.warn(format, member.getNodeId(), "a container stalled there, and works on another node");
+            case UNUSABLE -> LOG.warn(format, member.getNodeId(), "clients cannot use " + member.getClientAddress());
+            case SLOW -> LOG.warn(format, member.getNodeId(), "it is congested at a low load");
+            case NOT_EXCLUDED, UNRECOGNIZED -> LOG.info("Node {} is no longer excluded", member.getNodeId());
+        }
+    }
+
+    private static void logDampingChange(String cause, boolean wasDamped, boolean damped) {
+        if (damped && !wasDamped) {
+            LOG.warn(
+                    "Failover for {} is damped by up to {} s, because suspected nodes repeatedly recovered",
+                    cause,
+                    FailoverDamping.DAMPED_DELAY.toSeconds());
+        } else if (wasDamped && !damped) {
+            LOG.info("Failover for {} is no longer damped", cause);
+        }
+    }
+}

@@ -1,0 +1,196 @@
+package io.epochstore.server.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.Exclusion;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.server.heartbeat.PeerHealth;
+import io.epochstore.server.placement.Availability;
+import io.epochstore.server.placement.Uptime;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+
+/**
+ * Compares the live members of one planned assignment with each other, and excludes those that fail their clients. A
+ * fault that most members share is the store's, the network's or a client's, and excludes nobody. Not thread-safe.
+ */
+final class LiveMembers {
+    /** A member is slow if it is congested for this long, although it completes less than this share of the mean load. */
+    private static final Duration SLOW_PERIOD = Duration.ofSeconds(16);
+
+    private static final double MAX_SLOW_LOAD_RATIO = 0.65;
+
+    private final Observation cluster;
+    private final MembershipPolicy membership;
+    private final Map<Long, MemberEntry.Builder> entries = new LinkedHashMap<>();
+    private final Set<Long> reportedMembers = new HashSet<>();
+    private final Set<Long> refusingMembers;
+    private final Set<Long> impairedMembers;
+
+    /** The members that show that the cluster works: they receive appends, and are not impaired. */
+    private final Set<Long> activeMembers;
+
+    /** Creates a view of the members of {@code next}, whose entries it changes. */
+    LiveMembers(Assignment.Builder next, MembershipPolicy membership, Observation cluster) {
+        this.cluster = cluster;
+        this.membership = membership;
+        for (MemberEntry.Builder entry : next.getMembersBuilderList()) {
+            if (entry.getLive()) {
+                entries.put(entry.getMember().getIncarnation(), entry);
+                reportedMembers.addAll(cluster.getHealth(entry).heartbeat().getReportedMembersList());
+            }
+        }
+        this.refusingMembers =
+                selectMembers(member -> cluster.getHealth(member).heartbeat().getRefusesClients());
+        this.impairedMembers = selectMembers(this::isImpaired);
+        this.activeMembers = selectMembers(member -> receivesAppends(member) && !isImpaired(member));
+    }
+
+    Set<Long> getIncarnations() {
+        return entries.keySet();
+    }
+
+    Map<Long, Availability> getAvailabilities() {
+        return Maps.toMap(entries.keySet(), this::getAvailability);
+    }
+
+    Uptime getUptime(long member) {
+        return getState(member).getUptime(member, cluster.nowNanos());
+    }
+
+    boolean isDamped() {
+        return membership.isDamped(cluster.nowNanos());
+    }
+
+    /** Returns the other members that can take the containers of {@code member}. */
+    List<Long> getAlternatives(long member) {
+        return List.copyOf(selectMembers(other -> other != member && getAvailability(other) == Availability.ACCEPTING));
+    }
+
+    /** Returns whether, apart from {@code member}, at least as many members are active as impaired. */
+    boolean isFaultLocal(long member) {
+        return countOthers(activeMembers, member) >= countOthers(impairedMembers, member);
+    }
+
+    /** Returns whether at least half of the other members are active. */
+    boolean areOthersActive(long member) {
+        return 2 * countOthers(activeMembers, member) >= entries.size() - 1;
+    }
+
+    /** Returns whether {@code member} does not see or complete all that clients offer, so that its load is too low. */
+    boolean hasUnservedDemand(long member) {
+        return ((reportedMembers.contains(member) || cluster.getHealth(member).isStalled()) && isFaultLocal(member))
+                || (refusingMembers.contains(member) && 2 * refusingMembers.size() <= entries.size());
+    }
+
+    /** Ends the exclusions that are due, and excludes the members that are slow or that clients report. */
+    void updateExclusions() {
+        long nowNanos = cluster.nowNanos();
+        Set<Long> included = selectMembers(member -> !isExcluded(member));
+        Set<Long> saturated = selectMembers(
+                member -> !isExcluded(member) && getState(member).isCongestedFor(member, SLOW_PERIOD, nowNanos));
+        boolean overloaded = 2 * saturated.size() > included.size();
+        boolean noDestination =
+                included.stream().allMatch(member -> getEntry(member).getDraining());
+        double meanLoad =
+                entries.keySet().stream().mapToLong(this::getLoad).average().orElse(0);
+        entries.forEach((member, entry) -> {
+            if (isExcluded(member)) {
+                if (noDestination
+                        || !getState(member).isOnProbation(member, nowNanos)
+                        || (overloaded && entry.getExclusion() == Exclusion.SLOW)) {
+                    entry.clearExclusion();
+                }
+            } else if (isUnusable(member)) {
+                recordFault(member, Exclusion.UNUSABLE);
+            } else if (saturated.contains(member)
+                    && !overloaded
+                    && (double) getLoad(member) < MAX_SLOW_LOAD_RATIO * meanLoad
+                    && isFaultLocal(member)) {
+                recordFault(member, Exclusion.SLOW);
+            }
+        });
+    }
+
+    /** Excludes {@code member}, if it is live. If only some clients cannot use it, it keeps its containers. */
+    void recordFault(long member, Exclusion fault) {
+        if (!entries.containsKey(member) || isExcluded(member)) {
+            return;
+        }
+        if (fault == Exclusion.UNUSABLE && receivesAppends(member)) {
+            getState(member).recordFault(fault, cluster.nowNanos());
+        } else if (!selectMembers(
+                        other -> other != member && getAvailability(other).isDestination())
+                .isEmpty()) {
+            getEntry(member).setExclusion(fault);
+        }
+    }
+
+    /** A report about a starting process may concern its predecessor, and one during damping may be due to congestion. */
+    private boolean isUnusable(long member) {
+        return reportedMembers.contains(member)
+                && cluster.getHealth(member).heartbeat().getContainersCount() > 0
+                && !receivesAppends(member)
+                && getUptime(member) != Uptime.STARTING
+                && !isDamped()
+                && isFaultLocal(member);
+    }
+
+    private Availability getAvailability(long member) {
+        PeerHealth health = cluster.getHealth(member);
+        if (getEntry(member).getDraining() || isExcluded(member)) {
+            return Availability.DRAINING;
+        }
+        if (!cluster.reachesZooKeeper(member)
+                || getState(member).isOnProbation(member, cluster.nowNanos())
+                || health.isFailed()
+                || health.hasStoreHealth(StoreHealth.UNREACHABLE)
+                || hasUnservedDemand(member)) {
+            return Availability.DEGRADED;
+        }
+        return health.isCongested() ? Availability.CONGESTED : Availability.ACCEPTING;
+    }
+
+    private boolean isImpaired(long member) {
+        PeerHealth health = cluster.getHealth(member);
+        return health.isFailed() || health.isWaitingForStore() || reportedMembers.contains(member);
+    }
+
+    private boolean isExcluded(long member) {
+        return getEntry(member).getExclusion() != Exclusion.NOT_EXCLUDED;
+    }
+
+    private boolean receivesAppends(long member) {
+        return cluster.getHealth(member).heartbeat().getReceivesAppends();
+    }
+
+    private long getLoad(long member) {
+        return cluster.getHealth(member).getLoadBytesPerSecond();
+    }
+
+    private MemberEntry.Builder getEntry(long member) {
+        return requireNonNull(entries.get(member));
+    }
+
+    private MemberStateMachine getState(long member) {
+        return membership.getState(getEntry(member).getMember());
+    }
+
+    private Set<Long> selectMembers(LongPredicate predicate) {
+        return entries.keySet().stream().filter(predicate::test).collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    private static int countOthers(Set<Long> members, long member) {
+        return members.size() - (members.contains(member) ? 1 : 0);
+    }
+}

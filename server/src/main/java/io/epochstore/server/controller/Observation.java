@@ -1,0 +1,76 @@
+package io.epochstore.server.controller;
+
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntryOrBuilder;
+import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.heartbeat.PeerHealth;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+
+/** What the member {@code self} knows of its cluster at one instant. It is the only input of every decision. */
+record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
+    /** Returns an observation of the live members that stays unchanged, and that any thread may read. */
+    Observation copyHealths() {
+        Map<Long, PeerHealth> healths = new HashMap<>();
+        view.getLiveMembers().forEach(entry -> healths.put(entry.getMember().getIncarnation(), getHealth(entry)));
+        return new Observation(
+                self, view, member -> healths.getOrDefault(member, PeerHealth.Missing.UNKNOWN), nowNanos);
+    }
+
+    long getController() {
+        return view.assignment().getController();
+    }
+
+    PeerHealth getHealth(long member) {
+        return peers.apply(member);
+    }
+
+    PeerHealth getHealth(MemberEntryOrBuilder entry) {
+        return getHealth(entry.getMember().getIncarnation());
+    }
+
+    /** Returns whether most live members are silent, so that the fault is probably the observer's own. */
+    boolean isInMinority() {
+        return 2 * countLiveMembers(PeerHealth::isSilent) > countRunningMembers();
+    }
+
+    /** Unlike {@link #isInMinority}, this counts the members whose first heartbeat is not due yet as silent. */
+    boolean hearsHalfOfMembers() {
+        return 2 * countLiveMembers(PeerHealth::isAlive) >= countRunningMembers();
+    }
+
+    /** Returns whether a live member has just read from and written to every bucket. */
+    boolean isStoreVerified() {
+        return countLiveMembers(health -> health.hasStoreHealth(StoreHealth.VERIFIED)) > 0;
+    }
+
+    /** Returns whether {@code member} will read the next assignment. Requires the registrations. */
+    boolean reachesZooKeeper(long member) {
+        return view.registrations().containsKey(member)
+                && !getHealth(member).heartbeat().getZookeeperUnreachable();
+    }
+
+    /** Returns whether ZooKeeper confirms the failure of {@code member}: it has no session, or its node id has another. */
+    boolean hasExited(Member member) {
+        return getHealth(member.getIncarnation()).isFailed()
+                && view.hasRegistrations()
+                && (!view.registrations().containsKey(member.getIncarnation())
+                        || view.registrations().values().stream()
+                                .anyMatch(other ->
+                                        other.getNodeId().equals(member.getNodeId()) && !other.equals(member)));
+    }
+
+    private long countRunningMembers() {
+        return countLiveMembers(health -> !health.equals(PeerHealth.Missing.REFUSED));
+    }
+
+    private long countLiveMembers(Predicate<PeerHealth> predicate) {
+        return view.getLiveMembers().stream()
+                .map(this::getHealth)
+                .filter(predicate)
+                .count();
+    }
+}

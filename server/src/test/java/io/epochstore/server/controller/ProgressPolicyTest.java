@@ -1,0 +1,228 @@
+package io.epochstore.server.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.Exclusion;
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.HostedContainer;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.server.heartbeat.PeerHealth;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ProgressPolicyTest extends ControllerFixture {
+    private final long[] owners = new long[CONTAINER_COUNT];
+    private final long[] appendCounts = new long[CONTAINER_COUNT];
+    private final long[] waitMillis = new long[CONTAINER_COUNT];
+
+    // Both take a member and a container id.
+    private BiPredicate<Long, Integer> receivesAppends = (_, _) -> true;
+    private BiPredicate<Long, Integer> stalls = (_, _) -> false;
+
+    private HostedContainer.State stalledState = HostedContainer.State.SERVING;
+
+    @BeforeEach
+    void runUntilMembersAreWarm() {
+        runForSeconds(30);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SERVING", "OPENING", "FAILED"})
+    void stalledMemberLosesItsContainersAndIsLaterLoadedAgain(HostedContainer.State state) {
+        stalledState = state;
+        stalls = (member, _) -> member == 2;
+        runForSeconds(5);
+        assertThat(countContainers(2)).isEqualTo(4);
+        runForSeconds(2);
+        assertThat(countContainers(2)).isZero();
+        assertThat(getExclusions()).containsExactly(Exclusion.STALLED);
+
+        stalls = (_, _) -> false;
+        assertNothingMoves();
+        runForSeconds(30);
+        assertThat(countContainers(2)).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void stallOfAllMembersMovesNothingEvenIfTheyRecoverInTurn() {
+        stalls = (_, _) -> true;
+        runForSeconds(60);
+        stalls = (member, _) -> member == 2;
+        runForSeconds(5);
+
+        assertThat(countMoves()).isZero();
+    }
+
+    @Test
+    void containerThatStallsEverywhereMovesOnceAndExcludesNobody() {
+        stalls = (_, containerId) -> containerId == 0;
+        runForSeconds(300);
+        stalls = (_, _) -> false;
+        runForSeconds(1);
+
+        assertThat(assignment.getContainers(0).getEpoch()).isEqualTo(2);
+        assertThat(getExclusions()).isEmpty();
+    }
+
+    @Test
+    void dampingDelaysFailoverOfStalledContainers() {
+        startDamping(Stall.STORE);
+        runForSeconds(15);
+        stalls = (member, _) -> member == 3;
+        runForSeconds(20);
+        assertThat(countContainers(3)).isPositive();
+
+        runForSeconds(2);
+        assertThat(countContainers(3)).isZero();
+    }
+
+    @Test
+    void reportedMemberLosesItsContainersOnlyIfNoClientReachesIt() {
+        heartbeatEdits.put(3L, heartbeat -> heartbeat.addReportedMembers(2));
+        assertNothingMoves();
+
+        receivesAppends = (member, _) -> member != 2;
+        runForSeconds(1);
+        assertThat(countContainers(2)).isZero();
+        assertThat(getExclusions()).containsExactly(Exclusion.UNUSABLE);
+    }
+
+    @Test
+    void clientThatReportsMostMembersMovesNothing() {
+        receivesAppends = (_, _) -> false;
+        heartbeatEdits.put(3L, heartbeat -> heartbeat.addReportedMembers(1).addReportedMembers(2));
+        assertNothingMoves();
+    }
+
+    @Test
+    void memberWhoseAppendsStopLosesItsContainersWithoutReport() {
+        receivesAppends = (member, _) -> member != 2;
+        runForSeconds(5);
+
+        assertThat(countContainers(2)).isZero();
+        assertThat(getExclusions()).containsExactly(Exclusion.UNUSABLE);
+    }
+
+    @Test
+    void endOfAllAppendsMovesNothing() {
+        receivesAppends = (_, _) -> false;
+        assertNothingMoves();
+    }
+
+    @Test
+    void endOfAppendsToOneMemberMovesOneContainerAndExcludesNobody() {
+        Assignment initial = assignment;
+        receivesAppends = (_, containerId) -> initial.getContainers(containerId).getOwner() != 2;
+        runForSeconds(30);
+
+        assertThat(countMoves()).isOne();
+        assertThat(getExclusions()).isEmpty();
+    }
+
+    @Test
+    void moveThatStopsAppendsIsUndoneAndItsTargetKeepsOtherClients() {
+        int movedId = moveContainerFromOneToTwo();
+        receivesAppends = (member, containerId) -> member != 2 || containerId != movedId;
+        runForSeconds(2);
+        assertThat(assignment.getContainers(movedId).getOwner()).isEqualTo(2);
+        runForSeconds(3);
+        assertThat(assignment.getContainers(movedId).getOwner()).isOne();
+
+        failures.put(3L, PeerHealth.Missing.REFUSED);
+        runForSeconds(30);
+        assertThat(countContainers(2)).isEqualTo(4);
+    }
+
+    @Test
+    void moveBetweenBurstsOfAppendsIsNotUndone() {
+        for (int burst = 0; burst < 3; burst++) {
+            receivesAppends = (_, _) -> false;
+            runForSeconds(5);
+            receivesAppends = (_, _) -> true;
+            runForSeconds(3);
+        }
+        receivesAppends = (_, _) -> false;
+        moveContainerFromOneToTwo();
+        runForSeconds(10);
+
+        assertThat(countMoves()).isOne();
+    }
+
+    @Test
+    void memberThatRefusesSomeClientsDoesNotLookIdle() {
+        heartbeatEdits.put(2L, heartbeat -> heartbeat.setRefusesClients(true));
+        IntStream.range(0, CONTAINER_COUNT)
+                .filter(containerId -> owners[containerId] != 2)
+                .forEach(containerId -> loadsByContainer.put(containerId, 10_000_000L));
+        assertNothingMoves();
+
+        heartbeatEdits.clear();
+        runForSeconds(1);
+        assertThat(countMoves()).isPositive();
+    }
+
+    @Override
+    void runStep() {
+        for (int containerId = 0; containerId < CONTAINER_COUNT; containerId++) {
+            long owner = assignment.getContainers(containerId).getOwner();
+            if (owner != owners[containerId]) {
+                owners[containerId] = owner;
+                appendCounts[containerId] = 0;
+                waitMillis[containerId] = 0;
+            }
+            boolean stalled = stalls.test(owner, containerId);
+            waitMillis[containerId] = stalled ? waitMillis[containerId] + ClusterAgent.TICK_INTERVAL.toMillis() : 0;
+            appendCounts[containerId] += !stalled && receivesAppends.test(owner, containerId) ? 1 : 0;
+        }
+        super.runStep();
+    }
+
+    @Override
+    PeerHealth getHealth(long member) {
+        PeerHealth health = super.getHealth(member);
+        Heartbeat.Builder heartbeat = health.heartbeat().toBuilder();
+        for (HostedContainer.Builder report : heartbeat.getContainersBuilderList()) {
+            int containerId = report.getContainerId();
+            if (owners[containerId] == member) {
+                report.setAppendCount(appendCounts[containerId])
+                        .setWaitMillis(waitMillis[containerId])
+                        .setState(waitMillis[containerId] > 0 ? stalledState : HostedContainer.State.SERVING);
+                heartbeat.setReceivesAppends(
+                        heartbeat.getReceivesAppends() || receivesAppends.test(member, containerId));
+            }
+        }
+        return health.isAlive() ? new PeerHealth.Alive(heartbeat.build()) : health;
+    }
+
+    private int moveContainerFromOneToTwo() {
+        int containerId = IntStream.range(0, CONTAINER_COUNT)
+                .filter(id -> owners[id] == 1)
+                .findFirst()
+                .orElseThrow();
+        Assignment.Builder next = assignment.toBuilder();
+        next.getContainersBuilder(containerId).setTarget(2).setPinned(true);
+        assignment = next.build();
+        return containerId;
+    }
+
+    private long countMoves() {
+        return assignment.getContainersList().stream()
+                        .mapToLong(ContainerEntry::getEpoch)
+                        .sum()
+                - CONTAINER_COUNT;
+    }
+
+    private List<Exclusion> getExclusions() {
+        return assignment.getMembersList().stream()
+                .map(MemberEntry::getExclusion)
+                .filter(exclusion -> exclusion != Exclusion.NOT_EXCLUDED)
+                .toList();
+    }
+}
