@@ -71,7 +71,7 @@ public final class AdminClient {
 
     /** Returns the topology, and the report of every node that responds within 2 seconds. */
     public CompletableFuture<ClusterStatus> getClusterStatus() {
-        return getTopology().thenCompose(topology -> {
+        CompletableFuture<ClusterStatus> status = getTopology().thenCompose(topology -> {
             Map<String, NodeReport> reports = new ConcurrentHashMap<>();
             CompletableFuture<?>[] requests = topology.getNodesList().stream()
                     .map(node -> getNodeStatus(node.getAddress())
@@ -80,6 +80,7 @@ public final class AdminClient {
             return CompletableFuture.allOf(requests)
                     .handle((unused, nodeFailure) -> new ClusterStatus(topology, reports));
         });
+        return dispatcher.getLoop().getCallbacks().toCallbackFuture(status);
     }
 
     /** Moves a container by a planned handoff, and returns its route once the target serves it. */
@@ -139,6 +140,7 @@ public final class AdminClient {
             Supplier<Destination> destination, UnaryMethod<Q, R> method, Q request, Duration timeout) {
         return dispatcher
                 .getLoop()
+                .getCallbacks()
                 .toCallbackFuture(UnaryOperation.send(dispatcher, destination, method, request, timeout));
     }
 }

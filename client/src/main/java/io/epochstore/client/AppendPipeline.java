@@ -1,7 +1,12 @@
 package io.epochstore.client;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -11,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries appends from application threads to the nodes: {@link SegmentWriter}, then on the event loop
  * {@link WriterSession}, {@link ContainerAppendQueue} and {@link AppendStream}. Appends cross to the loop in batches, as
- * {@link SendPacer} decides. Confined to the loop, except for {@link #submitAppend} and the getters of final fields.
+ * {@link SendPacer} decides. Confined to the loop, except for {@link #reserveMemory}, {@link #submitAppend} and
+ * the getters of final fields.
  */
 final class AppendPipeline {
     private static final int TIMEOUT_CHECKS_PER_TIMEOUT = 10;
+    private static final Duration MAX_TIMEOUT_CHECK_INTERVAL = Duration.ofSeconds(10);
 
     /** Bounds one loop task while application threads submit faster than the loop accepts. */
     private static final int MAX_APPENDS_PER_DRAIN = 16_384;
@@ -29,6 +36,10 @@ final class AppendPipeline {
     private final Map<Integer, ContainerAppendQueue> queues = new HashMap<>();
     private final int[] lastBulkIndexByContainer;
     private final Map<Connection, AppendStream> streams = new HashMap<>();
+
+    /** Every writer that has had an unresolved append since the last timeout check, whether or not a queue holds one. */
+    private final List<WriterSession> activeWriters = new ArrayList<>();
+
     private NodeTransport.@Nullable Timer timeoutTimer;
 
     AppendPipeline(CallDispatcher dispatcher, RoutingTable routes, ClientConfig config) {
@@ -38,7 +49,7 @@ final class AppendPipeline {
         this.pacer = new SendPacer(config.linger, dispatcher.getLoop().nanoTime());
         this.lastBulkIndexByContainer = new int[routes.getContainerCount()];
         this.timeout = config.requestTimeout;
-        dispatcher.getLoop().execute(() -> dispatcher.addCloseListener(this::failAllWriters));
+        dispatcher.getLoop().execute(() -> dispatcher.addPendingWork(this::failAllWriters));
     }
 
     EventLoop getLoop() {
@@ -51,6 +62,38 @@ final class AppendPipeline {
 
     AppendBuffer getBuffer() {
         return buffer;
+    }
+
+    Duration getTimeout() {
+        return timeout;
+    }
+
+    /**
+     * Blocks until memory is reserved. Returns false if the client closes or the request timeout elapses first.
+     *
+     * @throws UnavailableException if the thread is interrupted first
+     */
+    boolean reserveMemory(int containerId, int payloadBytes) {
+        checkState(!getLoop().isLoopThread(), "append would block the client's event loop");
+        AppendBuffer.Waiter waiter = buffer.addWaiter(containerId, payloadBytes);
+        NodeTransport.Timer timer = getLoop().schedule(timeout, () -> buffer.cancelWaiter(waiter));
+        try {
+            getLoop().getCallbacks().awaitAppends(waiter.result());
+        } catch (InterruptedException interrupt) {
+            Thread.currentThread().interrupt();
+            buffer.cancelWaiter(waiter);
+            if (!waiter.result().join()) {
+                throw new UnavailableException("interrupted while waiting for append buffer memory");
+            }
+        } finally {
+            timer.cancel();
+        }
+        return waiter.result().join();
+    }
+
+    void addActiveWriter(WriterSession writer) {
+        activeWriters.add(writer);
+        scheduleTimeoutCheck();
     }
 
     /** Accepts an append whose memory is reserved. A writer submits its appends in sequence order. */
@@ -90,43 +133,54 @@ final class AppendPipeline {
     }
 
     private void drainSubmitted() {
-        pacer.recordSend(getLoop().nanoTime());
-        for (int count = 0; count < MAX_APPENDS_PER_DRAIN && !submitted.isEmpty(); count++) {
-            PendingAppend append = submitted.remove();
-            if (dispatcher.isClosed()) {
-                append.writer.fail(UnavailableException.forClosedClient());
+        try {
+            pacer.recordSend(getLoop().nanoTime());
+            for (int count = 0; count < MAX_APPENDS_PER_DRAIN && !submitted.isEmpty(); count++) {
+                PendingAppend append = submitted.remove();
+                if (dispatcher.isClosed()) {
+                    append.writer.fail(UnavailableException.forClosedClient());
+                }
+                append.writer.addAppend(append);
             }
-            append.writer.addAppend(append);
+        } finally {
+            boolean backlogged = !submitted.isEmpty();
+            drainScheduled.set(false);
+            if (!submitted.isEmpty() && drainScheduled.compareAndSet(false, true)) {
+                Duration delay =
+                        backlogged ? Duration.ZERO : pacer.getDelay(getLoop().nanoTime());
+                getLoop().schedule(delay, this::drainSubmitted);
+            }
         }
-        boolean backlogged = !submitted.isEmpty();
-        drainScheduled.set(false);
-        if (!submitted.isEmpty() && drainScheduled.compareAndSet(false, true)) {
-            getLoop()
-                    .schedule(
-                            backlogged
-                                    ? Duration.ZERO
-                                    : pacer.getDelay(getLoop().nanoTime()),
-                            this::drainSubmitted);
-        }
-        scheduleTimeoutCheck();
     }
 
     private void scheduleTimeoutCheck() {
-        if (timeoutTimer == null && !buffer.isEmpty()) {
-            timeoutTimer = getLoop().schedule(timeout.dividedBy(TIMEOUT_CHECKS_PER_TIMEOUT), () -> {
-                timeoutTimer = null;
-                queues.values()
-                        .forEach(queue -> queue.expireAppends(timeout, getLoop().nanoTime()));
-                scheduleTimeoutCheck();
-            });
+        if (timeoutTimer == null && !activeWriters.isEmpty()) {
+            Duration interval =
+                    Comparators.min(timeout.dividedBy(TIMEOUT_CHECKS_PER_TIMEOUT), MAX_TIMEOUT_CHECK_INTERVAL);
+            timeoutTimer = getLoop().schedule(interval, this::checkTimeouts);
         }
     }
 
-    private void failAllWriters() {
+    private void checkTimeouts() {
+        timeoutTimer = null;
+        long nowNanos = getLoop().nanoTime();
+        queues.values().forEach(queue -> queue.expireAppends(timeout, nowNanos));
+        activeWriters.forEach(WriterSession::expireCallbackWait);
+        activeWriters.removeIf(WriterSession::deactivateIfIdle);
+        scheduleTimeoutCheck();
+    }
+
+    private void failAllWriters(EpochstoreException cause) {
         if (timeoutTimer != null) {
             timeoutTimer.cancel();
+            timeoutTimer = null;
         }
-        UnavailableException cause = UnavailableException.forClosedClient();
+        activeWriters.forEach(writer -> {
+            if (!writer.deactivateIfIdle()) {
+                writer.fail(cause);
+            }
+        });
+        activeWriters.clear();
         queues.values().forEach(queue -> queue.failAllWriters(cause));
     }
 }

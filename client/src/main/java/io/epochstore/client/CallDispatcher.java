@@ -3,30 +3,34 @@ package io.epochstore.client;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.protocol.ClusterIdInterceptor;
+import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.grpc.CallOptions;
-import io.grpc.Channel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Starts calls to the nodes, and tells their owners when the client closes. Confined to the event loop.
+ * Starts calls to the nodes. It fails all pending work when the client closes, and when a loop task throws, because the
+ * state of that work is then unknown. Confined to the event loop.
  */
 final class CallDispatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(CallDispatcher.class);
     private static final int SEND_BUFFER_BYTES = 4 << 20;
     private static final CallOptions CALL_OPTIONS = CallOptions.DEFAULT.withOnReadyThreshold(SEND_BUFFER_BYTES);
 
     private final EventLoop loop;
     private final NodeTransport transport;
-    private final Set<Runnable> closeListeners = new LinkedHashSet<>();
+    private final Set<PendingWork> pendingWork = new LinkedHashSet<>();
     private @Nullable String clusterId;
     private boolean closed;
 
     CallDispatcher(NodeTransport transport) {
-        this.loop = new EventLoop(transport);
+        this.loop = new EventLoop(transport, this::handleTaskFailure);
         this.transport = transport;
     }
 
@@ -45,12 +49,18 @@ final class CallDispatcher {
 
     <Q, R> NodeCall<Q, R> startCall(Connection key, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler) {
         checkState(!closed, "call %s started after close", method.getFullMethodName());
-        Channel channel = transport.getChannel(key.address(), key.index());
         Metadata headers = new Metadata();
-        if (clusterId != null) {
+        // A watch learns the node's cluster from its first update instead, and can thus tell a foreign node from a
+        // failed one.
+        if (clusterId != null && !method.equals(RoutingServiceGrpc.getWatchRoutesMethod())) {
             headers.put(ClusterIdInterceptor.CLUSTER_ID_HEADER, clusterId);
         }
-        return new NodeCall<>(loop, key.address(), channel.newCall(method, CALL_OPTIONS), headers, handler);
+        return new NodeCall<>(
+                loop,
+                key.address(),
+                () -> transport.getChannel(key.address(), key.index()).newCall(method, CALL_OPTIONS),
+                headers,
+                handler);
     }
 
     /** See {@link NodeTransport#retainChannels}. */
@@ -58,22 +68,48 @@ final class CallDispatcher {
         transport.retainChannels(addresses);
     }
 
-    void addCloseListener(Runnable listener) {
-        closeListeners.add(listener);
+    /** See {@link NodeTransport#registerCleanup}. */
+    void registerCleanup(Object object, Runnable action) {
+        transport.registerCleanup(object, action);
     }
 
-    void removeCloseListener(Runnable listener) {
-        closeListeners.remove(listener);
+    void addPendingWork(PendingWork work) {
+        pendingWork.add(work);
+    }
+
+    void removePendingWork(PendingWork work) {
+        pendingWork.remove(work);
     }
 
     boolean isClosed() {
         return closed;
     }
 
+    /** Idempotent. */
     void close() {
         closed = true;
-        List.copyOf(closeListeners).forEach(Runnable::run);
-        closeListeners.clear();
+        failPendingWork(UnavailableException.forClosedClient());
         transport.close();
+    }
+
+    private void handleTaskFailure(Throwable failure) {
+        LOG.error("Uncaught exception in a client task; all pending requests fail", failure);
+        failPendingWork(new UnavailableException("internal error in the client: " + failure, failure));
+    }
+
+    private void failPendingWork(UnavailableException cause) {
+        for (PendingWork work : List.copyOf(pendingWork)) {
+            try {
+                work.fail(cause);
+            } catch (Throwable failure) {
+                LOG.error("Uncaught exception while failing a request", failure);
+            }
+        }
+    }
+
+    /** Anything that holds a call, a timer or a result that the application awaits. */
+    interface PendingWork {
+        /** Completes every awaited result, and releases the calls and timers if the client is closed. */
+        void fail(EpochstoreException cause);
     }
 }

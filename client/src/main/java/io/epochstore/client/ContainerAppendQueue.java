@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * a backoff, and resends every unresolved append in its original order. When the owner changes or the stream fails, it
  * does so without waiting for replies, except in a planned handoff, whose old owner answers sooner than the new one.
  * Deduplication at the node makes a resent append harmless.
+ *
+ * <p>A queue that has a stream holds appends back only while replies are outstanding, and the last reply always resumes it.
  */
 final class ContainerAppendQueue {
     /** A request id is a serial number above the container id, so that a reply needs no look-up table. */
@@ -80,7 +82,7 @@ final class ContainerAppendQueue {
 
     /** Moves appends into {@code batch}, if {@code sender} is still this queue's stream. Returns whether more remain. */
     boolean fillBatch(AppendStream sender, AppendBatch batch) {
-        if (!sender.equals(stream) || isRetryPending() || isRedirected()) {
+        if (!sender.equals(stream) || isRetryPending() || isAwaitingOldOwner()) {
             return false;
         }
         while (!unsent.isEmpty() && window.hasRoom()) {
@@ -134,7 +136,7 @@ final class ContainerAppendQueue {
             onRouteChange();
         } else if (inFlight.isEmpty() && isRetryPending()) {
             retryAfterBackoff();
-        } else if (windowWasFull && window.hasRoom()) {
+        } else if (inFlight.isEmpty() || (windowWasFull && window.hasRoom())) {
             requestSend();
         }
     }
@@ -222,8 +224,12 @@ final class ContainerAppendQueue {
                 && !stream.getAddress().equals(route.getAddress());
     }
 
+    private boolean isAwaitingOldOwner() {
+        return isRedirected() && !inFlight.isEmpty();
+    }
+
     private void onRouteChange() {
-        if (isRedirected() && !inFlight.isEmpty()) {
+        if (isAwaitingOldOwner()) {
             // The last reply, or else the new owner's serving route, ends this wait.
             return;
         }

@@ -20,6 +20,7 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,7 +43,8 @@ import java.util.stream.Stream;
  *
  * <p>The client follows takeovers and retries until the request timeout, so a caller sees a takeover only as latency.
  * A future fails with an {@link EpochstoreException}. Futures complete on the client's single callback thread: a
- * dependent stage that blocks delays all other results, and one that waits for another future of this client deadlocks.
+ * dependent stage that blocks delays all other results, and must not wait for another future of this client.
+ * Cancelling or completing a future does not affect its request.
  */
 public final class EpochstoreClient implements AutoCloseable {
     private static final UnaryMethod<GetSegmentInfoRequest, SegmentResponse> GET_INFO =
@@ -66,6 +68,7 @@ public final class EpochstoreClient implements AutoCloseable {
 
     private final CallDispatcher dispatcher;
     private final EventLoop loop;
+    private final CallbackQueue callbacks;
     private final RoutingTable routes;
     private final Duration requestTimeout;
     private final WriterOpener writerOpener;
@@ -73,15 +76,18 @@ public final class EpochstoreClient implements AutoCloseable {
     private final SubscriptionStreams subscriptionStreams;
     private final AdminClient admin;
 
-    private EpochstoreClient(CallDispatcher dispatcher, RoutingTable routes, Destination anyNode, ClientConfig config) {
+    private EpochstoreClient(
+            CallDispatcher dispatcher, RoutingTable routes, RouteWatcher watcher, ClientConfig config) {
         this.dispatcher = dispatcher;
         this.loop = dispatcher.getLoop();
+        this.callbacks = loop.getCallbacks();
         this.routes = routes;
         this.requestTimeout = config.requestTimeout;
         this.writerOpener = new WriterOpener(dispatcher, routes, config);
         this.appendPipeline = new AppendPipeline(dispatcher, routes, config);
         this.subscriptionStreams = new SubscriptionStreams(dispatcher, config.subscriptionWindowBytes);
-        this.admin = new AdminClient(dispatcher, routes, anyNode, config);
+        this.admin = new AdminClient(dispatcher, routes, watcher.getResponsiveNode(), config);
+        loop.execute(() -> watcher.setReplacementListener(subscriptionStreams::failSubscriptions));
     }
 
     /** Connects with the default settings through any one of the {@code host:port} addresses. */
@@ -98,7 +104,7 @@ public final class EpochstoreClient implements AutoCloseable {
     public static EpochstoreClient connect(ClientConfig config) {
         var dispatcher = new CallDispatcher(new SystemTransport(config));
         try {
-            return Errors.awaitResult(startClient(config, dispatcher));
+            return dispatcher.getLoop().awaitResult(startClient(config, dispatcher));
         } catch (EpochstoreException failure) {
             dispatcher.getLoop().execute(dispatcher::close);
             throw failure;
@@ -108,13 +114,13 @@ public final class EpochstoreClient implements AutoCloseable {
     /** Connects as {@link #connect(ClientConfig)} does, but without blocking, and through a simulator's transport. */
     public static CompletableFuture<EpochstoreClient> connectAsync(ClientConfig config, NodeTransport transport) {
         var dispatcher = new CallDispatcher(transport);
-        return dispatcher.getLoop().toCallbackFuture(startClient(config, dispatcher));
+        return dispatcher.getLoop().getCallbacks().toCallbackFuture(startClient(config, dispatcher));
     }
 
     private static CompletableFuture<EpochstoreClient> startClient(ClientConfig config, CallDispatcher dispatcher) {
-        var watcher = new RouteWatcher(dispatcher, config.bootstrapAddresses);
-        return watcher.start(config.connectTimeout)
-                .thenApply(routes -> new EpochstoreClient(dispatcher, routes, watcher.getResponsiveNode(), config))
+        var watcher = new RouteWatcher(dispatcher, config);
+        return watcher.start()
+                .thenApply(routes -> new EpochstoreClient(dispatcher, routes, watcher, config))
                 .whenComplete((client, failure) -> {
                     if (failure != null) {
                         dispatcher.getLoop().execute(dispatcher::close);
@@ -212,13 +218,13 @@ public final class EpochstoreClient implements AutoCloseable {
      */
     public CompletableFuture<SegmentInfo> updateRetention(
             long segmentId, UnaryOperator<RetentionPolicy> updateFunction) {
-        return new RetentionUpdate(
-                        segmentId,
-                        () -> getSegmentInfo(segmentId)
-                                .thenApply(SegmentInfo::retention)
-                                .thenApply(updateFunction),
-                        (method, request) -> sendRequest(locateSegment(segmentId), method, request))
-                .start();
+        var update = new RetentionUpdate(
+                segmentId,
+                () -> getSegmentInfo(segmentId)
+                        .thenApply(SegmentInfo::retention)
+                        .thenApply(updateFunction),
+                (method, request) -> sendRequest(locateSegment(segmentId), method, request));
+        return callbacks.toCallbackFuture(update.start());
     }
 
     /** Deletes a segment and frees its name. Succeeds also if the segment is already deleted. */
@@ -243,7 +249,11 @@ public final class EpochstoreClient implements AutoCloseable {
     /** Opens a writer with a new random id. */
     public CompletableFuture<SegmentWriter> openWriter(long segmentId) {
         RandomGenerator random = loop.getRandom();
-        return openWriter(segmentId, new UUID(random.nextLong(), random.nextLong()));
+        return startWriter(
+                segmentId,
+                new UUID(random.nextLong(), random.nextLong()),
+                /* idExposed= */ false,
+                OptionalLong.empty());
     }
 
     /**
@@ -251,39 +261,29 @@ public final class EpochstoreClient implements AutoCloseable {
      * {@link SegmentWriter#getLastSequenceAtOpen}. Any earlier writer with this id, in any process, is fenced.
      */
     public CompletableFuture<SegmentWriter> openWriter(long segmentId, UUID writerId) {
-        return loop.toCallbackFuture(writerOpener.openWriter(segmentId, writerId))
-                .thenApply(opened ->
-                        new SegmentWriter(appendPipeline, segmentId, writerId, opened, opened.getLastSequence() + 1));
+        return startWriter(segmentId, writerId, /* idExposed= */ true, OptionalLong.empty());
     }
 
     /**
      * Opens a writer whose first append has the sequence {@code firstSequence}, to resend appends whose outcome is
-     * unknown. An append whose sequence is already applied succeeds with its original offset and is not compared with
-     * the original, so the caller must resend the same payloads in the same order. Any earlier writer with this id is
-     * fenced. Fails with {@link ErrorReason#SEQUENCE_GAP} if a sequence below {@code firstSequence} is not applied.
+     * unknown. An append whose sequence is already applied succeeds with its original offset, or fails with
+     * {@link ErrorReason#RESEND_MISMATCH} if its length or CRC32C differs. A result with
+     * {@link AppendResult#UNKNOWN_OFFSET} was not compared. Any earlier writer with this id is fenced.
+     * Fails with {@link ErrorReason#SEQUENCE_GAP} if a sequence below {@code firstSequence} is not applied.
      */
     public CompletableFuture<SegmentWriter> resumeWriter(long segmentId, UUID writerId, long firstSequence) {
         if (firstSequence < 1) {
             return CompletableFuture.failedFuture(new RequestRefusedException(
                     ErrorReason.INVALID_ARGUMENT, "firstSequence %s is not positive".formatted(firstSequence)));
         }
-        return loop.toCallbackFuture(writerOpener.openWriter(segmentId, writerId))
-                .thenApply(opened -> {
-                    if (firstSequence > opened.getLastSequence() + 1) {
-                        throw new RequestRefusedException(
-                                ErrorReason.SEQUENCE_GAP,
-                                "firstSequence %s leaves a gap after sequence %s of writer %s"
-                                        .formatted(firstSequence, opened.getLastSequence(), writerId));
-                    }
-                    return new SegmentWriter(appendPipeline, segmentId, writerId, opened, firstSequence);
-                });
+        return startWriter(segmentId, writerId, /* idExposed= */ true, OptionalLong.of(firstSequence));
     }
 
     /** Reads {@code maxLength} bytes from {@code offset} into memory, or fewer if the segment's length is reached. */
     public CompletableFuture<ByteString> read(long segmentId, long offset, int maxLength) {
         try {
             RangeRead read = RangeRead.open(dispatcher, routes, segmentId, offset, maxLength, requestTimeout);
-            return loop.toCallbackFuture(read.readRemaining(ByteString.EMPTY));
+            return callbacks.toCallbackFuture(read.readRemaining(ByteString.EMPTY));
         } catch (RequestRefusedException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
@@ -302,12 +302,13 @@ public final class EpochstoreClient implements AutoCloseable {
 
     /**
      * Delivers the bytes of a segment from {@code offset} on, as they become durable. The subscription retries through
-     * an outage of any length. The listener runs on the callback thread, so it should return quickly.
+     * an outage of any length, and fails if another cluster has replaced this one. The listener
+     * runs on the callback thread, so it should return quickly.
      *
      * @throws RequestRefusedException if {@code segmentId} names no container
      */
     public Subscription subscribe(long segmentId, long offset, SubscriptionListener listener) {
-        return startSubscription(segmentId, offset, listener, loop::queueCallback);
+        return startSubscription(segmentId, offset, listener, callbacks::queueCallback);
     }
 
     /**
@@ -318,27 +319,52 @@ public final class EpochstoreClient implements AutoCloseable {
         return startSubscription(segmentId, offset, listener, MoreExecutors.newSequentialExecutor(executor));
     }
 
-    /** Waits until every pending append has succeeded, failed or timed out, then does what {@link #abort} does. */
+    /**
+     * Fails all later appends, waits until every pending one has succeeded, failed or timed out, and then does what
+     * {@link #abort} does. Unless a callback calls it, it returns after the callbacks of all earlier requests have run,
+     * for which it waits at most the request timeout. An interrupt stays set and aborts the client. Idempotent.
+     */
     @Override
     public void close() {
         try {
-            loop.waitForAppends(appendPipeline.getBuffer()::awaitEmpty);
+            callbacks.awaitAppends(appendPipeline.getBuffer().close());
+            abort();
+            callbacks.awaitCallbacks(requestTimeout);
         } catch (InterruptedException interrupt) {
             Thread.currentThread().interrupt();
+            abort();
         }
-        abort();
     }
 
     /** Fails all pending and later requests and closes the connections, without waiting. Idempotent. */
     public void abort() {
+        var unused = appendPipeline.getBuffer().close();
         loop.execute(dispatcher::close);
+    }
+
+    private CompletableFuture<SegmentWriter> startWriter(
+            long segmentId, UUID writerId, boolean idExposed, OptionalLong requestedSequence) {
+        return callbacks
+                .toCallbackFuture(writerOpener.openWriter(segmentId, writerId))
+                .thenApply(opened -> {
+                    long firstSequence = requestedSequence.orElse(opened.getLastSequence() + 1);
+                    if (firstSequence > opened.getLastSequence() + 1) {
+                        throw new RequestRefusedException(
+                                ErrorReason.SEQUENCE_GAP,
+                                "firstSequence %s leaves a gap after sequence %s of writer %s"
+                                        .formatted(firstSequence, opened.getLastSequence(), writerId));
+                    }
+                    var session = new WriterSession(appendPipeline, segmentId, writerId, opened, firstSequence);
+                    var removal = new WriterRemoval(dispatcher, locateSegment(segmentId), session, idExposed);
+                    return new SegmentWriter(appendPipeline, session, removal, firstSequence);
+                });
     }
 
     private Subscription startSubscription(
             long segmentId, long offset, SubscriptionListener listener, Executor executor) {
         var subscription = new TailSubscription(
                 subscriptionStreams, routes.getRouteOfSegment(segmentId), segmentId, offset, listener, executor);
-        loop.execute(subscription::start);
+        loop.execute(() -> subscriptionStreams.startSubscription(subscription));
         return subscription;
     }
 
@@ -364,6 +390,7 @@ public final class EpochstoreClient implements AutoCloseable {
 
     private <Q, R> CompletableFuture<R> sendRequest(
             Supplier<Destination> destination, UnaryMethod<Q, R> method, Q request) {
-        return loop.toCallbackFuture(UnaryOperation.send(dispatcher, destination, method, request, requestTimeout));
+        return callbacks.toCallbackFuture(
+                UnaryOperation.send(dispatcher, destination, method, request, requestTimeout));
     }
 }

@@ -1,17 +1,11 @@
 package io.epochstore.client;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Throwables;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.grpc.Status;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import javax.net.ssl.SSLHandshakeException;
 
 /** Classification and conversion of failures. */
@@ -23,6 +17,13 @@ final class Errors {
             case NOT_OWNER, CONTAINER_UNAVAILABLE, OVERLOADED, OUTCOME_UNKNOWN -> true;
             default -> false;
         };
+    }
+
+    /** Returns whether {@code error} may stem from a read that failed on the node, and that may succeed later. */
+    static boolean isNodeFailure(ErrorDetail error) {
+        boolean acknowledgedAppendsLost = error.getOffset() > 0;
+        return (error.getReason() == ErrorReason.DATA_CORRUPTED && !acknowledgedAppendsLost)
+                || error.getReason() == ErrorReason.INTERNAL;
     }
 
     /** Returns whether the attempt that failed with {@code error} may have taken effect. */
@@ -65,19 +66,5 @@ final class Errors {
 
     static ErrorDetail createError(ErrorReason reason, String message) {
         return ErrorDetail.newBuilder().setReason(reason).setMessage(message).build();
-    }
-
-    /** Waits for {@code future} and throws its failure unwrapped. An interrupt stays set and aborts the wait. */
-    @CanIgnoreReturnValue
-    static <T> T awaitResult(CompletableFuture<T> future) {
-        try {
-            return future.get();
-        } catch (InterruptedException interrupt) {
-            Thread.currentThread().interrupt();
-            throw new UnavailableException("interrupted while waiting for a response");
-        } catch (ExecutionException failure) {
-            Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
-            throw new CompletionException(failure.getCause());
-        }
     }
 }

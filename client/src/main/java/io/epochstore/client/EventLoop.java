@@ -1,35 +1,44 @@
 package io.epochstore.client;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * The two threads of a client: the event loop, which owns all routing and retry state and never blocks, and the
- * callback thread, which runs application code.
- */
+/** The thread that owns all routing and retry state and never blocks, with its clock and random source. Thread-safe. */
 final class EventLoop implements Executor {
-    private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
-
     private final NodeTransport transport;
-    private List<Runnable> queuedCallbacks = new ArrayList<>();
-    private volatile @Nullable Thread callbackThread;
-    private final List<Runnable> callbackProgressListeners = new ArrayList<>();
-    private volatile boolean callbackThreadBlocked;
+    private final Consumer<Throwable> failureHandler;
+    private final CallbackQueue callbacks;
 
-    EventLoop(NodeTransport transport) {
+    /** Set while a task runs. A thread compares it only with itself, so a stale value is harmless. */
+    private @Nullable Thread loopThread;
+
+    /** {@code failureHandler} runs on the loop with each exception that escapes a task. */
+    EventLoop(NodeTransport transport, Consumer<Throwable> failureHandler) {
         this.transport = transport;
+        this.failureHandler = failureHandler;
+        this.callbacks = new CallbackQueue(this, transport::executeCallback);
+    }
+
+    CallbackQueue getCallbacks() {
+        return callbacks;
     }
 
     long nanoTime() {
         return transport.nanoTime();
+    }
+
+    Duration getTimeSince(long startNanos) {
+        return Duration.ofNanos(nanoTime() - startNanos);
     }
 
     RandomGenerator getRandom() {
@@ -41,92 +50,54 @@ final class EventLoop implements Executor {
         return getRandom().nextLong() | Long.MIN_VALUE;
     }
 
-    /** Runs {@code task} on the loop. Thread-safe. */
     @Override
     public void execute(Runnable task) {
-        transport.execute(() -> runLoopTask(task));
+        transport.execute(() -> runTask(task));
     }
 
-    /** Runs {@code task} on the loop after {@code delay}. Thread-safe. */
     @CanIgnoreReturnValue
     NodeTransport.Timer schedule(Duration delay, Runnable task) {
-        return transport.schedule(delay, () -> runLoopTask(task));
+        return transport.schedule(delay, () -> runTask(task));
     }
 
-    /** Runs {@code callback} on the callback thread, in one batch with the others of this loop task. Loop only. */
-    void queueCallback(Runnable callback) {
-        queuedCallbacks.add(callback);
+    /** Returns whether the caller is a loop task, as a listener is whose executor runs it on the submitting thread. */
+    boolean isLoopThread() {
+        return Thread.currentThread().equals(loopThread);
     }
 
-    /** Returns a future that repeats {@code source}, which completes on the loop, on the callback thread. */
-    <T> CompletableFuture<T> toCallbackFuture(CompletableFuture<T> source) {
-        return source.whenCompleteAsync((value, failure) -> {}, callback -> executeCallbacks(List.of(callback)));
-    }
-
-    boolean isCallbackThread() {
-        return Thread.currentThread().equals(callbackThread);
-    }
-
-    /** Returns whether a callback waits in {@link #waitForAppends}. */
-    boolean isCallbackThreadBlocked() {
-        return callbackThreadBlocked;
-    }
-
-    /** Runs {@code listener} on the loop once, when the callback thread has made progress or blocks. Loop only. */
-    void addCallbackProgressListener(Runnable listener) {
-        if (callbackProgressListeners.isEmpty()) {
-            queueCallback(() -> execute(this::notifyCallbackProgress));
-        }
-        callbackProgressListeners.add(listener);
-    }
-
-    /** Runs {@code wait}, which ends when appends are acknowledged, on the calling thread. Thread-safe. */
-    void waitForAppends(BlockingAction wait) throws InterruptedException {
-        if (!isCallbackThread()) {
-            wait.run();
+    /** Blocks until {@code future} completes. A callback may wait only for a future that the loop completes. */
+    void awaitCompletion(CompletableFuture<?> future) throws InterruptedException {
+        if (future.isDone()) {
             return;
         }
-        callbackThreadBlocked = true;
-        execute(this::notifyCallbackProgress);
+        checkState(!isLoopThread(), "a blocking call on the client's event loop would deadlock");
+        transport.awaitCompletion(future);
+    }
+
+    /** Waits for {@code future} and throws its failure unwrapped. An interrupt stays set and aborts the wait. */
+    @CanIgnoreReturnValue
+    <T> T awaitResult(CompletableFuture<T> future) {
         try {
-            wait.run();
-        } finally {
-            callbackThreadBlocked = false;
+            awaitCompletion(future);
+            return future.join();
+        } catch (InterruptedException interrupt) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("interrupted while waiting for a response");
+        } catch (CompletionException failure) {
+            Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
+            throw failure;
         }
     }
 
-    private void notifyCallbackProgress() {
-        List<Runnable> listeners = List.copyOf(callbackProgressListeners);
-        callbackProgressListeners.clear();
-        listeners.forEach(Runnable::run);
-    }
-
-    private void runLoopTask(Runnable task) {
-        runLogged(task);
-        if (!queuedCallbacks.isEmpty()) {
-            List<Runnable> batch = queuedCallbacks;
-            queuedCallbacks = new ArrayList<>();
-            executeCallbacks(batch);
-        }
-    }
-
-    private static void runLogged(Runnable task) {
+    private void runTask(Runnable task) {
+        loopThread = Thread.currentThread();
         try {
             task.run();
-        } catch (RuntimeException | Error failure) {
-            LOG.error("Uncaught exception in a client task", failure);
+        } catch (Throwable failure) {
+            failureHandler.accept(failure);
+        } finally {
+            loopThread = null;
+            callbacks.dispatchBatch();
         }
-    }
-
-    private void executeCallbacks(List<Runnable> batch) {
-        transport.executeCallback(() -> {
-            callbackThread = Thread.currentThread();
-            batch.forEach(EventLoop::runLogged);
-            callbackThread = null;
-        });
-    }
-
-    interface BlockingAction {
-        void run() throws InterruptedException;
     }
 }

@@ -34,6 +34,9 @@ public interface NodeTransport {
         completed.await();
     }
 
+    /** May run {@code action}, on any thread, once {@code object} has become unreachable. Thread-safe. */
+    default void registerCleanup(Object object, Runnable action) {}
+
     /**
      * Returns a channel to the node at the {@code host:port} in {@code address}. Calls with different values of
      * {@code connectionIndex} may overtake each other. Called on the event loop, for each call.

@@ -12,7 +12,7 @@ final class PendingAppend {
     final long expectedOffset;
     final int sizeBytes;
     final int crc32c;
-    final CompletableFuture<AppendResult> result = new CompletableFuture<>();
+    final CompletableFuture<AppendResult> result;
 
     /** Empty once the append is resolved, so that a queue that still holds it retains no payload. */
     ByteString payload;
@@ -23,13 +23,28 @@ final class PendingAppend {
     /** The number of attempts that were sent and not definitely refused. */
     int ambiguousAttemptCount;
 
-    PendingAppend(WriterSession writer, long sequence, long expectedOffset, ByteString payload, int crc32c) {
+    PendingAppend(
+            WriterSession writer,
+            long sequence,
+            long expectedOffset,
+            ByteString payload,
+            int crc32c,
+            CompletableFuture<AppendResult> result) {
         this.writer = writer;
         this.sequence = sequence;
         this.expectedOffset = expectedOffset;
         this.payload = payload;
         this.sizeBytes = payload.size();
         this.crc32c = crc32c;
+        this.result = result;
+    }
+
+    /** Returns a copy that takes over this append. A queue that holds the original treats that one as resolved. */
+    PendingAppend withdrawFromQueue() {
+        var copy = new PendingAppend(writer, sequence, expectedOffset, payload, crc32c, result);
+        copy.ambiguousAttemptCount = ambiguousAttemptCount;
+        payload = ByteString.EMPTY;
+        return copy;
     }
 
     boolean isResolved() {

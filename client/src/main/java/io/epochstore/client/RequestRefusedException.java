@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
+import java.util.OptionalLong;
 
 /**
  * A definite refusal: the request has no effect on any segment that exists, and will have none. An attempt whose reply
@@ -11,18 +12,32 @@ public final class RequestRefusedException extends EpochstoreException {
     private static final long serialVersionUID = 1;
 
     private final ErrorReason reason;
+    private final long offset;
 
     RequestRefusedException(ErrorReason reason, String message) {
-        super(message, null);
-        this.reason = reason;
+        this(Errors.createError(reason, message));
     }
 
     RequestRefusedException(ErrorDetail error) {
-        this(error.getReason(), error.getMessage());
+        super(error.getMessage(), null);
+        this.reason = error.getReason();
+        this.offset = error.getOffset();
     }
 
     /** Returns why the request was refused. It is never a retryable reason, because the client retries those. */
     public ErrorReason getReason() {
         return reason;
+    }
+
+    /**
+     * Returns the segment's length with {@link ErrorReason#OFFSET_MISMATCH} and {@link ErrorReason#OFFSET_OUT_OF_RANGE},
+     * its start offset with {@link ErrorReason#OFFSET_TRUNCATED}, the stored append's offset with
+     * {@link ErrorReason#RESEND_MISMATCH}, and otherwise empty.
+     */
+    public OptionalLong getOffset() {
+        return switch (reason) {
+            case OFFSET_MISMATCH, OFFSET_OUT_OF_RANGE, OFFSET_TRUNCATED, RESEND_MISMATCH -> OptionalLong.of(offset);
+            default -> OptionalLong.empty();
+        };
     }
 }

@@ -10,6 +10,7 @@ import io.epochstore.protocol.v1.WatchRoutesRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,8 @@ final class RouteWatcher {
     private final CallDispatcher dispatcher;
     private final EventLoop loop;
     private final List<String> bootstrapAddresses;
+    private final Duration connectTimeout;
+    private final ClusterOutage outage;
     private final List<Watch> watches =
             Stream.generate(Watch::new).limit(WATCH_COUNT).toList();
     private final Destination responsiveNode = new Destination();
@@ -42,21 +46,25 @@ final class RouteWatcher {
     private @Nullable RoutingTable table;
     private @Nullable ErrorDetail lastError;
 
-    RouteWatcher(CallDispatcher dispatcher, List<String> bootstrapAddresses) {
+    /** The bootstrap addresses whose watch has failed, and the last refusal of the credentials among them. */
+    private final Set<String> failedBootstrapAddresses = new HashSet<>();
+
+    private @Nullable ErrorDetail accessDenial;
+
+    RouteWatcher(CallDispatcher dispatcher, ClientConfig config) {
         this.dispatcher = dispatcher;
         this.loop = dispatcher.getLoop();
-        this.bootstrapAddresses = bootstrapAddresses;
+        this.bootstrapAddresses = config.bootstrapAddresses;
+        this.connectTimeout = config.connectTimeout;
+        this.outage = new ClusterOutage(loop, connectTimeout);
         candidates.addAll(bootstrapAddresses);
     }
 
     /** Starts the watches and returns the table after the first update. Thread-safe. */
-    CompletableFuture<RoutingTable> start(Duration connectTimeout) {
+    CompletableFuture<RoutingTable> start() {
         loop.execute(() -> {
-            connectTimer = loop.schedule(
-                    connectTimeout,
-                    () -> firstTable.completeExceptionally(UnavailableException.forTimeout(
-                            "connection to " + String.join(",", bootstrapAddresses), connectTimeout, lastError)));
-            dispatcher.addCloseListener(() -> watches.forEach(Watch::disconnect));
+            connectTimer = loop.schedule(connectTimeout, this::failConnection);
+            dispatcher.addPendingWork(this::resetWatches);
             watches.forEach(Watch::connectIfIdle);
         });
         return firstTable;
@@ -65,6 +73,37 @@ final class RouteWatcher {
     /** Returns the destination for requests that any node can serve. */
     Destination getResponsiveNode() {
         return responsiveNode;
+    }
+
+    /** See {@link ClusterOutage#setReplacementListener}. */
+    void setReplacementListener(Consumer<UnavailableException> listener) {
+        outage.setReplacementListener(listener);
+    }
+
+    private void failConnection() {
+        firstTable.completeExceptionally(
+                accessDenial != null
+                        ? new RequestRefusedException(accessDenial)
+                        : UnavailableException.forTimeout(
+                                "connection to " + String.join(",", bootstrapAddresses), connectTimeout, lastError));
+    }
+
+    private void recordWatchFailure(String address, String description) {
+        if (table != null) {
+            outage.recordFailure(description);
+            return;
+        }
+        // One node may lack credentials that the others accept.
+        failedBootstrapAddresses.add(address);
+        if (accessDenial != null && failedBootstrapAddresses.containsAll(bootstrapAddresses)) {
+            failConnection();
+        }
+    }
+
+    private void resetWatches(EpochstoreException cause) {
+        connectTimer.cancel();
+        firstTable.completeExceptionally(cause);
+        watches.forEach(dispatcher.isClosed() ? Watch::disconnect : Watch::reconnectAfterBackoff);
     }
 
     private void updateCandidates(List<String> nodeAddresses, RoutingTable routes) {
@@ -133,10 +172,12 @@ final class RouteWatcher {
             RoutingTable routes = table;
             if (!update.getClusterId().isEmpty() && !update.getClusterId().equals(routes.getClusterId())) {
                 // No further update is requested, so the heartbeat timeout replaces this watch.
+                outage.recordForeignNode(requireNonNull(address), update.getClusterId(), routes.getClusterId());
                 return;
             }
             requireNonNull(call).requestResponses(1);
             timeout.recordUpdate();
+            outage.recordUpdate();
             if (!update.getStale()) {
                 backoff.recordSuccess();
                 scheduleReconnect(timeout.getDuration());
@@ -156,8 +197,13 @@ final class RouteWatcher {
         public void onClose(ErrorDetail error) {
             lastError = error;
             if (error.getReason() == ErrorReason.ACCESS_DENIED) {
-                firstTable.completeExceptionally(new RequestRefusedException(error));
+                accessDenial = error;
             }
+            recordWatchFailure(requireNonNull(address), error.getMessage());
+            reconnectAfterBackoff();
+        }
+
+        void reconnectAfterBackoff() {
             disconnect();
             scheduleReconnect(backoff.recordFailure(loop));
         }
@@ -167,6 +213,7 @@ final class RouteWatcher {
             reconnectTimer = loop.schedule(delay, () -> {
                 if (call != null) {
                     timeout.recordTimeout();
+                    recordWatchFailure(requireNonNull(address), "no routing update from " + address);
                 }
                 disconnect();
                 connectIfIdle();

@@ -10,14 +10,13 @@ import org.jspecify.annotations.Nullable;
  * An operation that follows its destination: it has at most one attempt in progress, repeats it with backoff after a
  * retryable error, and restarts it at once when the destination changes. Confined to the event loop.
  */
-abstract class RoutedOperation {
+abstract class RoutedOperation implements CallDispatcher.PendingWork {
     final CallDispatcher dispatcher;
     final EventLoop loop;
 
     private final Destination destination;
     private final Backoff backoff = new Backoff();
     private final Runnable destinationListener = this::followDestination;
-    private final Runnable closeListener = this::failAsClosed;
     private NodeTransport.Timer retryTimer = NodeTransport.Timer.NONE;
     private NodeTransport.Timer timeoutTimer = NodeTransport.Timer.NONE;
     private @Nullable String attemptAddress;
@@ -40,10 +39,10 @@ abstract class RoutedOperation {
 
     final void start() {
         if (dispatcher.isClosed()) {
-            failAsClosed();
+            fail(UnavailableException.forClosedClient());
             return;
         }
-        dispatcher.addCloseListener(closeListener);
+        dispatcher.addPendingWork(this);
         destination.addListener(destinationListener);
         followDestination();
     }
@@ -80,7 +79,8 @@ abstract class RoutedOperation {
         followDestination();
     }
 
-    final void fail(EpochstoreException failure) {
+    @Override
+    public final void fail(EpochstoreException failure) {
         if (!finished) {
             finish();
             onFailure(failure);
@@ -93,7 +93,7 @@ abstract class RoutedOperation {
         stopAttempt();
         timeoutTimer.cancel();
         destination.removeListener(destinationListener);
-        dispatcher.removeCloseListener(closeListener);
+        dispatcher.removePendingWork(this);
     }
 
     final boolean isFinished() {
@@ -113,9 +113,5 @@ abstract class RoutedOperation {
         retryTimer.cancel();
         cancelAttempt();
         attemptAddress = null;
-    }
-
-    private void failAsClosed() {
-        fail(UnavailableException.forClosedClient());
     }
 }

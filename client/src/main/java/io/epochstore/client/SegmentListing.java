@@ -67,7 +67,7 @@ final class SegmentListing {
 
         @Override
         protected @Nullable SegmentDescription computeNext() {
-            ListSegmentsResponse response = Errors.awaitResult(page);
+            ListSegmentsResponse response = dispatcher.getLoop().awaitResult(page);
             if (index == response.getSegmentsCount()) {
                 return endOfData();
             }

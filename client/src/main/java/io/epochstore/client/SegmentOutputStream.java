@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a byte stream as pipelined appends of up to 256 KiB. The appends of other writers may interleave with them,
@@ -19,6 +20,9 @@ public final class SegmentOutputStream extends OutputStream {
     private final SegmentWriter writer;
     private final ByteBuffer buffer = ByteBuffer.allocate(APPEND_BYTES);
     private boolean closed;
+
+    /** A failed write has dropped some of its bytes, so a later one would leave a gap. */
+    private @Nullable EpochstoreException writeFailure;
 
     /** Creates a stream that owns {@code writer} and closes it. */
     public SegmentOutputStream(SegmentWriter writer) {
@@ -71,12 +75,15 @@ public final class SegmentOutputStream extends OutputStream {
         if (closed) {
             throw new IOException("stream is closed");
         }
-        if (!buffer.hasRemaining()) {
+        if (writeFailure != null || !buffer.hasRemaining()) {
             appendBuffer();
         }
     }
 
     private void appendBuffer() throws IOException {
+        if (writeFailure != null) {
+            throw new IOException(writeFailure.getMessage(), writeFailure);
+        }
         if (buffer.position() == 0) {
             return;
         }
@@ -88,6 +95,7 @@ public final class SegmentOutputStream extends OutputStream {
                 writer.flush();
             }
         } catch (EpochstoreException failure) {
+            writeFailure = failure;
             throw new IOException(failure.getMessage(), failure);
         }
     }

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorReason;
-import io.epochstore.protocol.v1.OpenWriterReply;
+import java.lang.ref.Reference;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * connection, so a process can have hundreds of thousands.
  *
  * <p>Appends are pipelined: do not wait for one before submitting the next. Their futures complete in order, on the
- * client's callback thread. Cancelling a future does not withdraw its append.
+ * client's callback thread. Cancelling or completing a future affects neither its append nor {@link #flush}.
  *
  * <p>Once the future of an append fails, the writer has failed permanently and all its later appends fail too. The
  * segment therefore always holds a prefix of the writer's appends. To continue, open the writer id again.
@@ -25,15 +25,19 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentWriter implements AutoCloseable {
     private final AppendPipeline pipeline;
     private final WriterSession session;
+    private final WriterRemoval removal;
 
     // Guarded by this.
     private long nextSequence;
-    private @Nullable CompletableFuture<AppendResult> lastResult;
     private boolean closed;
 
-    SegmentWriter(AppendPipeline pipeline, long segmentId, UUID writerId, OpenWriterReply opened, long firstSequence) {
+    /** Why an append got no buffer memory. It fails all later appends, but lets the earlier ones finish. */
+    private @Nullable EpochstoreException admissionFailure;
+
+    SegmentWriter(AppendPipeline pipeline, WriterSession session, WriterRemoval removal, long firstSequence) {
         this.pipeline = pipeline;
-        this.session = new WriterSession(pipeline, segmentId, writerId, opened, firstSequence);
+        this.session = session;
+        this.removal = removal;
         this.nextSequence = firstSequence;
     }
 
@@ -44,7 +48,12 @@ public final class SegmentWriter implements AutoCloseable {
 
     /** Returns the id under which the segment deduplicates this writer's appends. */
     public UUID getWriterId() {
-        return session.writerId;
+        try {
+            removal.recordIdExposure();
+            return session.writerId;
+        } finally {
+            Reference.reachabilityFence(this);
+        }
     }
 
     /** Returns the sequence of the last append that this writer id had applied when it was opened, or 0. */
@@ -64,7 +73,8 @@ public final class SegmentWriter implements AutoCloseable {
 
     /**
      * Appends {@code payload} atomically, and blocks first while the client's append buffer is full. If this method
-     * throws, nothing was appended and the writer remains usable.
+     * throws, nothing was appended and the writer remains usable. If the client is closed, or the buffer stays full for
+     * the request timeout, the returned future has already failed.
      *
      * @return a future that completes when the append is durable, or fails with an {@link EpochstoreException}
      * @throws RequestRefusedException if {@code payload} is empty or larger than 16 MiB
@@ -93,31 +103,31 @@ public final class SegmentWriter implements AutoCloseable {
      */
     public Optional<CompletableFuture<AppendResult>> tryAppend(ByteString payload) {
         validatePayload(payload);
-        return pipeline.getBuffer().tryReserve(session.containerId, payload.size())
-                ? Optional.of(submitReserved(payload, PendingAppend.ANY_OFFSET))
-                : Optional.empty();
+        if (pipeline.getBuffer().tryReserve(session.containerId, payload.size())) {
+            return Optional.of(submitReserved(payload, PendingAppend.ANY_OFFSET));
+        }
+        return pipeline.getBuffer().isClosed()
+                ? Optional.of(failAdmission())
+                : Optional.ofNullable(getRejection()).map(CompletableFuture::failedFuture);
     }
 
     /**
-     * Blocks until all earlier appends are durable.
+     * Blocks until all earlier appends are durable, and the callbacks of their futures have run.
      *
-     * @throws EpochstoreException the failure of the first append that failed
-     * @throws IllegalStateException if called on the callback thread, where it would deadlock
+     * @throws EpochstoreException the failure of the first append that failed, or {@link OutcomeUnknownException} if the
+     *     thread is interrupted
+     * @throws IllegalStateException if it would block the callback thread
      */
     public void flush() {
-        CompletableFuture<AppendResult> last;
+        long lastSequence;
+        EpochstoreException laterFailure;
         synchronized (this) {
-            last = lastResult;
+            lastSequence = nextSequence - 1;
+            laterFailure = admissionFailure;
         }
-        if (last == null) {
-            return;
-        }
-        checkState(last.isDone() || !pipeline.getLoop().isCallbackThread(), "flush would block the callback thread");
-        try {
-            Errors.awaitResult(last);
-        } catch (EpochstoreException lastFailure) {
-            WriterSession.Failure failure = session.getFailure();
-            throw failure == null ? new OutcomeUnknownException(lastFailure) : failure.oldestFailure();
+        session.awaitDelivery(lastSequence);
+        if (laterFailure != null) {
+            throw laterFailure;
         }
     }
 
@@ -128,6 +138,16 @@ public final class SegmentWriter implements AutoCloseable {
             closed = true;
         }
         flush();
+        removal.removeWhenUnreachable(this);
+    }
+
+    /**
+     * Does what {@link #close} does, and then starts to delete the segment's record of this writer. The writer id must
+     * never be used again, because its resends would no longer be recognized.
+     */
+    public CompletableFuture<Void> closeAndRemove() {
+        close();
+        return pipeline.getLoop().getCallbacks().toCallbackFuture(removal.removeWriter());
     }
 
     /** Closes the writer without waiting. Pending appends fail; those already sent with {@link OutcomeUnknownException}. */
@@ -140,32 +160,47 @@ public final class SegmentWriter implements AutoCloseable {
 
     private CompletableFuture<AppendResult> reserveAndSubmit(ByteString payload, long expectedOffset) {
         validatePayload(payload);
-        try {
-            AppendBuffer buffer = pipeline.getBuffer();
-            if (!buffer.tryReserve(session.containerId, payload.size())) {
-                pipeline.getLoop().waitForAppends(() -> buffer.reserve(session.containerId, payload.size()));
-            }
-        } catch (InterruptedException interrupt) {
-            Thread.currentThread().interrupt();
-            throw new UnavailableException("interrupted while waiting for append buffer memory");
+        if (pipeline.getBuffer().tryReserve(session.containerId, payload.size())) {
+            return submitReserved(payload, expectedOffset);
         }
-        return submitReserved(payload, expectedOffset);
+        EpochstoreException rejection = getRejection();
+        if (rejection != null) {
+            return CompletableFuture.failedFuture(rejection);
+        }
+        return pipeline.reserveMemory(session.containerId, payload.size())
+                ? submitReserved(payload, expectedOffset)
+                : failAdmission();
     }
 
     private CompletableFuture<AppendResult> submitReserved(ByteString payload, long expectedOffset) {
         int crc32c = PayloadChecksum.computeCrc32c(payload);
         synchronized (this) {
-            WriterSession.Failure failure = session.getFailure();
-            if (closed || failure != null) {
+            if (closed || admissionFailure != null || session.getFailure() != null) {
                 pipeline.getBuffer().release(session.containerId, payload.size());
-                checkState(!closed, "writer %s is closed", session.writerId);
-                return CompletableFuture.failedFuture(requireNonNull(failure).cause());
+                return CompletableFuture.failedFuture(requireNonNull(getRejection()));
             }
-            var append = new PendingAppend(session, nextSequence++, expectedOffset, payload, crc32c);
-            lastResult = append.result;
-            pipeline.submitAppend(append);
-            return append.result;
+            var result = new CallbackFuture<AppendResult>(pipeline.getLoop().getCallbacks());
+            pipeline.submitAppend(new PendingAppend(session, nextSequence++, expectedOffset, payload, crc32c, result));
+            return result;
         }
+    }
+
+    /** Returns the exception of every further append, or null if the writer accepts appends. */
+    private synchronized @Nullable EpochstoreException getRejection() {
+        checkState(!closed, "writer %s is closed", session.writerId);
+        WriterSession.Failure failure = session.getFailure();
+        return failure == null ? admissionFailure : failure.cause();
+    }
+
+    private synchronized CompletableFuture<AppendResult> failAdmission() {
+        if (getRejection() == null) {
+            admissionFailure = pipeline.getBuffer().isClosed()
+                    ? UnavailableException.forClosedClient()
+                    : new UnavailableException("append to container %s timed out after %s ms: the append buffer is full"
+                            .formatted(
+                                    session.containerId, pipeline.getTimeout().toMillis()));
+        }
+        return CompletableFuture.failedFuture(requireNonNull(getRejection()));
     }
 
     private static void validatePayload(ByteString payload) {

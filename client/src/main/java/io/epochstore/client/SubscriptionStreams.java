@@ -10,14 +10,17 @@ import io.epochstore.protocol.v1.SubscriptionEvent;
 import io.epochstore.protocol.v1.SubscriptionLimit;
 import io.epochstore.protocol.v1.SubscriptionStart;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Multiplexes all subscriptions over one stream per node. Confined to the event loop. */
 final class SubscriptionStreams {
     private final CallDispatcher dispatcher;
     private final int windowBytes;
     private final Map<String, NodeStream> streams = new HashMap<>();
+    private final Set<TailSubscription> activeSubscriptions = new LinkedHashSet<>();
 
     SubscriptionStreams(CallDispatcher dispatcher, int windowBytes) {
         this.dispatcher = dispatcher;
@@ -30,6 +33,19 @@ final class SubscriptionStreams {
 
     int getWindowBytes() {
         return windowBytes;
+    }
+
+    void startSubscription(TailSubscription subscription) {
+        activeSubscriptions.add(subscription);
+        subscription.start();
+    }
+
+    void removeSubscription(TailSubscription subscription) {
+        activeSubscriptions.remove(subscription);
+    }
+
+    void failSubscriptions(EpochstoreException cause) {
+        List.copyOf(activeSubscriptions).forEach(subscription -> subscription.fail(cause));
     }
 
     NodeStream getStream(String address) {

@@ -1,6 +1,8 @@
 package io.epochstore.client;
 
+import com.google.common.base.Suppliers;
 import io.grpc.Channel;
+import java.lang.ref.Cleaner;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Set;
@@ -9,6 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,6 +22,7 @@ import java.util.random.RandomGenerator;
  */
 final class SystemTransport implements NodeTransport {
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 2;
+    private static final Supplier<Cleaner> CLEANER = Suppliers.memoize(Cleaner::create);
 
     private final ChannelPool channels;
     private final RandomGenerator random = new SecureRandom();
@@ -65,6 +69,11 @@ final class SystemTransport implements NodeTransport {
     @Override
     public void executeCallback(Runnable callback) {
         callbackExecutor.execute(callback);
+    }
+
+    @Override
+    public void registerCleanup(Object object, Runnable action) {
+        CLEANER.get().register(object, action);
     }
 
     @Override

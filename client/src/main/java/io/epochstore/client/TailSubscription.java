@@ -21,6 +21,9 @@ final class TailSubscription extends RoutedOperation implements Subscription {
     private SubscriptionStreams.@Nullable NodeStream stream;
     private volatile boolean closed;
 
+    /** The application's copy of {@link #completion}, replaced if the application completes it. Guarded by this. */
+    private @Nullable CompletableFuture<Long> publishedCompletion;
+
     // Written only by tasks of listenerExecutor.
     private volatile long deliveredOffset;
     private volatile long windowStartOffset;
@@ -44,8 +47,14 @@ final class TailSubscription extends RoutedOperation implements Subscription {
     }
 
     @Override
-    public CompletableFuture<Long> getCompletion() {
-        return completion;
+    public synchronized CompletableFuture<Long> getCompletion() {
+        if (publishedCompletion == null || publishedCompletion.isDone()) {
+            var published = new CompletableFuture<Long>();
+            var unused = completion.handle((offset, failure) ->
+                    failure == null ? published.complete(offset) : published.completeExceptionally(failure));
+            publishedCompletion = published;
+        }
+        return publishedCompletion;
     }
 
     @Override
@@ -75,6 +84,7 @@ final class TailSubscription extends RoutedOperation implements Subscription {
 
     @Override
     void onFailure(EpochstoreException failure) {
+        streams.removeSubscription(this);
         dispatchTask(() -> completion.completeExceptionally(failure));
     }
 
@@ -102,15 +112,18 @@ final class TailSubscription extends RoutedOperation implements Subscription {
 
     private void complete() {
         finish();
+        streams.removeSubscription(this);
         dispatchTask(() -> completion.complete(deliveredOffset));
     }
 
     private void dispatchTask(Runnable task) {
         try {
             listenerExecutor.execute(task);
-        } catch (RuntimeException rejection) {
+        } catch (Throwable rejection) {
+            closed = true;
             finish();
-            loop.queueCallback(() -> completion.completeExceptionally(rejection));
+            streams.removeSubscription(this);
+            loop.getCallbacks().queueCallback(() -> completion.completeExceptionally(rejection));
         }
     }
 
@@ -120,7 +133,8 @@ final class TailSubscription extends RoutedOperation implements Subscription {
         }
         try {
             listener.onData(offset, data);
-        } catch (RuntimeException | Error failure) {
+        } catch (Throwable failure) {
+            // Other JVM languages throw checked exceptions without declaring them.
             completion.completeExceptionally(failure);
             close();
             return;

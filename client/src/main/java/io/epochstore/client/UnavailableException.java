@@ -12,6 +12,10 @@ public final class UnavailableException extends EpochstoreException {
         super(message, null);
     }
 
+    UnavailableException(String message, Throwable cause) {
+        super(message, cause);
+    }
+
     static UnavailableException forClosedClient() {
         return new UnavailableException("client is closed");
     }

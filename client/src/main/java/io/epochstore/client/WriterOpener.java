@@ -18,7 +18,12 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
-/** Opens writers in one batch per container and linger interval. Its state is confined to the event loop. */
+/**
+ * Opens writers in one batch per container and linger interval. Its state is confined to the event loop.
+ *
+ * <p>The openings of one writer id run one after another, so that each fences the previous one. In one batch they would
+ * share a token, which marks the second as a retry of the first.
+ */
 final class WriterOpener {
     /** One retryable item repeats the whole batch. That is harmless, because its token makes it idempotent. */
     private static final UnaryMethod<OpenWriterRequest, OpenWriterResponse> OPEN_WRITER = UnaryMethod.ofMutation(
@@ -30,16 +35,20 @@ final class WriterOpener {
                     .orElse(ErrorDetail.getDefaultInstance()));
 
     private final CallDispatcher dispatcher;
+    private final EventLoop loop;
     private final RoutingTable routes;
     private final Duration linger;
     private final Duration timeout;
     private final Map<Integer, List<PendingOpen>> pendingByContainer = new HashMap<>();
+    private final Map<WriterKey, CompletableFuture<OpenWriterReply>> lastResultByWriter = new HashMap<>();
 
     WriterOpener(CallDispatcher dispatcher, RoutingTable routes, ClientConfig config) {
         this.dispatcher = dispatcher;
+        this.loop = dispatcher.getLoop();
         this.routes = routes;
         this.linger = config.linger;
         this.timeout = config.requestTimeout;
+        loop.execute(() -> dispatcher.addPendingWork(this::failUnsentOpens));
     }
 
     /** Starts a new generation of a writer. Thread-safe. The future completes on the event loop. */
@@ -51,13 +60,29 @@ final class WriterOpener {
                 .setWriterIdLow(writerId.getLeastSignificantBits())
                 .build();
         var pending = new PendingOpen(item, new CompletableFuture<>());
-        dispatcher.getLoop().execute(() -> queueOpen(pending));
+        loop.execute(() -> startOpen(new WriterKey(segmentId, writerId), pending));
         return pending.result();
+    }
+
+    private void startOpen(WriterKey key, PendingOpen pending) {
+        CompletableFuture<OpenWriterReply> previous = lastResultByWriter.put(key, pending.result());
+        var unusedRemoval =
+                pending.result().whenComplete((reply, failure) -> lastResultByWriter.remove(key, pending.result()));
+        if (dispatcher.isClosed()) {
+            failOpens(List.of(pending), UnavailableException.forClosedClient());
+        } else if (previous == null) {
+            queueOpen(pending);
+        } else {
+            long startNanos = loop.nanoTime();
+            var unused = previous.whenCompleteAsync(
+                    (reply, failure) -> sendBatch(List.of(pending), timeout.minus(loop.getTimeSince(startNanos))),
+                    loop);
+        }
     }
 
     private void queueOpen(PendingOpen pending) {
         if (pendingByContainer.isEmpty()) {
-            dispatcher.getLoop().schedule(linger, this::sendBatches);
+            loop.schedule(linger, this::sendBatches);
         }
         pendingByContainer
                 .computeIfAbsent(Routing.getContainerOfSegment(pending.item().getSegmentId()), id -> new ArrayList<>())
@@ -66,46 +91,68 @@ final class WriterOpener {
 
     private void sendBatches() {
         for (List<PendingOpen> pending : pendingByContainer.values()) {
-            Lists.partition(pending, ProtocolLimits.MAX_BATCH_ITEMS).forEach(this::sendBatch);
+            Lists.partition(pending, ProtocolLimits.MAX_BATCH_ITEMS).forEach(batch -> sendBatch(batch, timeout));
         }
         pendingByContainer.clear();
     }
 
-    private void sendBatch(List<PendingOpen> batch) {
+    private void sendBatch(List<PendingOpen> batch, Duration remainingTime) {
+        if (remainingTime.isNegative()) {
+            failOpens(batch, UnavailableException.forTimeout("OpenWriter", timeout, null));
+            return;
+        }
         OpenWriterRequest request = OpenWriterRequest.newBuilder()
                 .addAllWriters(Lists.transform(batch, PendingOpen::item))
-                .setOpenToken(dispatcher.getLoop().createToken())
+                .setOpenToken(loop.createToken())
                 .build();
+        long startNanos = loop.nanoTime();
         UnaryOperation.send(
                         dispatcher,
                         () -> routes.getRouteOfSegment(request.getWriters(0).getSegmentId()),
                         OPEN_WRITER,
                         request,
-                        timeout)
-                .thenAccept(response -> {
-                    for (int index = 0; index < batch.size(); index++) {
-                        applyReply(batch.get(index), response.getReplies(index));
-                    }
-                })
+                        remainingTime)
+                .thenAccept(
+                        response -> applyResponse(batch, response, remainingTime.minus(loop.getTimeSince(startNanos))))
                 .exceptionally(failure -> {
-                    batch.forEach(pending -> pending.result().completeExceptionally(failure));
+                    failOpens(batch, failure);
                     return null;
                 });
     }
 
     /** An item names the generation that it fences, so its delayed copy cannot fence a later one. */
-    private void applyReply(PendingOpen pending, OpenWriterReply reply) {
-        if (reply.getError().getReason() == ErrorReason.VERSION_MISMATCH) {
-            OpenWriterItem item = pending.item().toBuilder()
-                    .setExpectedVersion(reply.getError().getCurrentVersion())
-                    .build();
-            queueOpen(new PendingOpen(item, pending.result()));
-        } else {
-            pending.completeResult(reply);
+    private void applyResponse(List<PendingOpen> batch, OpenWriterResponse response, Duration remainingTime) {
+        List<PendingOpen> mismatched = new ArrayList<>();
+        for (int index = 0; index < batch.size(); index++) {
+            OpenWriterReply reply = response.getReplies(index);
+            if (reply.getError().getReason() == ErrorReason.VERSION_MISMATCH) {
+                mismatched.add(batch.get(index).withVersion(reply.getError().getCurrentVersion()));
+            } else {
+                batch.get(index).completeResult(reply);
+            }
+        }
+        if (!mismatched.isEmpty()) {
+            sendBatch(mismatched, remainingTime);
         }
     }
 
+    private void failUnsentOpens(EpochstoreException cause) {
+        pendingByContainer.values().forEach(pending -> failOpens(pending, cause));
+        pendingByContainer.clear();
+    }
+
+    private static void failOpens(List<PendingOpen> batch, Throwable failure) {
+        batch.forEach(pending -> pending.result().completeExceptionally(failure));
+    }
+
+    private record WriterKey(long segmentId, UUID writerId) {}
+
     private record PendingOpen(OpenWriterItem item, CompletableFuture<OpenWriterReply> result) {
+        PendingOpen withVersion(long expectedVersion) {
+            return new PendingOpen(
+                    item.toBuilder().setExpectedVersion(expectedVersion).build(), result);
+        }
+
         void completeResult(OpenWriterReply reply) {
             if (reply.hasError()) {
                 var refusal = new RequestRefusedException(reply.getError());

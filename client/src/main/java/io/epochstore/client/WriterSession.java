@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.ProtocolLimits;
@@ -8,29 +10,38 @@ import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.OpenWriterReply;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one generation of a writer. It passes a bounded window of appends to the container's queue, resolves
  * them in sequence order, and decides which outcomes are unknown when it fails. Confined to the event loop, except for
- * its final fields and {@link #getFailure}.
+ * its final fields and the methods that state otherwise.
  */
 final class WriterSession {
     /** A writer with this many unacknowledged bytes moves to a bulk connection. */
     static final int BULK_THRESHOLD_BYTES = 2 << 20;
 
+    /** The delay before a resend to a node that failed to read the writer's or the segment's metadata. */
+    private static final Duration NODE_FAILURE_DELAY = Duration.ofMillis(500);
+
     final long segmentId;
     final int containerId;
     final UUID writerId;
+    final long generation;
     final long lastSequenceAtOpen;
 
     private final AppendPipeline pipeline;
-    private final long generation;
-    private final Queue<PendingAppend> window = new ArrayDeque<>(2);
-    private final Queue<PendingAppend> backlog = new ArrayDeque<>(0);
+    private final Deque<PendingAppend> window = new ArrayDeque<>(2);
+    private final Deque<PendingAppend> backlog = new ArrayDeque<>(0);
 
     /** Changes only while the window is empty, because appends on different connections can overtake each other. */
     private @Nullable ContainerAppendQueue queue;
@@ -41,7 +52,23 @@ final class WriterSession {
     private boolean bulkWriter;
     private long windowBytes;
     private long acknowledgedSequence;
-    private boolean awaitingCallbacks;
+
+    /** The last sequence that has succeeded or failed. */
+    private long resolvedSequence;
+
+    /** Whether the pipeline lists this writer as active. */
+    private boolean active;
+
+    private boolean resendScheduled;
+    private @Nullable Long callbackWaitStartNanos;
+
+    /** When the oldest append first entered a queue, if it has been withdrawn since. */
+    private @Nullable Long firstAttemptNanos;
+
+    private @Nullable Queue<DeliveryWaiter> deliveryWaiters;
+
+    /** The last sequence whose success has reached the callback thread. Confined to that thread. */
+    private long deliveringSequence;
 
     /**
      * The last sequence whose future has completed and run its dependent actions. Only those offsets may be dropped by
@@ -59,38 +86,85 @@ final class WriterSession {
         this.generation = opened.getGeneration();
         this.lastSequenceAtOpen = opened.getLastSequence();
         this.acknowledgedSequence = firstSequence - 1;
+        this.resolvedSequence = firstSequence - 1;
+        this.deliveringSequence = firstSequence - 1;
         this.deliveredSequence = firstSequence - 1;
     }
 
+    /** Thread-safe. */
     @Nullable
     Failure getFailure() {
         return failure;
+    }
+
+    /** Blocks until the results up to {@code sequence} are delivered, and throws the first failure. Thread-safe. */
+    void awaitDelivery(long sequence) {
+        EventLoop loop = pipeline.getLoop();
+        if (loop.getCallbacks().isCallbackThread()) {
+            checkState(deliveringSequence >= sequence || failure != null, "flush would block the callback thread");
+        } else if (deliveredSequence < sequence) {
+            var waiter = new DeliveryWaiter(sequence, new CompletableFuture<>());
+            loop.execute(() -> addDeliveryWaiter(waiter));
+            try {
+                loop.awaitResult(waiter.delivery());
+            } catch (UnavailableException interrupt) {
+                throw new OutcomeUnknownException(interrupt);
+            }
+        }
+        Failure current = failure;
+        if (current != null && current.oldestSequence() <= sequence) {
+            throw current.oldestFailure();
+        }
     }
 
     void addAppend(PendingAppend append) {
         Failure current = failure;
         if (current != null) {
             rejectAppend(append, current.cause());
-        } else {
-            backlog.add(append);
-            fillWindow();
+            return;
+        }
+        backlog.add(append);
+        if (!active) {
+            active = true;
+            pipeline.addActiveWriter(this);
+        }
+        fillWindow();
+    }
+
+    /** Returns whether the writer has no unresolved append, in which case its next append activates it again. */
+    boolean deactivateIfIdle() {
+        active = !window.isEmpty() || !backlog.isEmpty();
+        return !active;
+    }
+
+    /** Fails the writer if a blocked callback has kept its backlog from being sent for the request timeout. */
+    void expireCallbackWait() {
+        Duration timeout = pipeline.getTimeout();
+        if (callbackWaitStartNanos != null
+                && window.isEmpty()
+                && !backlog.isEmpty()
+                && pipeline.getLoop().getTimeSince(callbackWaitStartNanos).compareTo(timeout) > 0) {
+            fail(new UnavailableException("append of writer %s timed out after %s ms: a callback has not returned"
+                    .formatted(writerId, timeout.toMillis())));
         }
     }
 
     /** Sends appends for as long as the node can also keep the offset of every undelivered result. */
     private void fillWindow() {
-        EventLoop loop = pipeline.getLoop();
+        CallbackQueue callbacks = pipeline.getLoop().getCallbacks();
         // A callback that waits for appends delivers nothing meanwhile, so waiting for it would deadlock.
-        long baseSequence = loop.isCallbackThreadBlocked() ? acknowledgedSequence : deliveredSequence;
+        long baseSequence = callbacks.isWaitingForAppends() ? acknowledgedSequence : deliveredSequence;
         while (!backlog.isEmpty()
+                && !resendScheduled
                 && !isDrainingWindow()
+                && !isAwaitingResends()
                 && backlog.element().sequence - baseSequence <= ProtocolLimits.MAX_UNACKNOWLEDGED_APPENDS) {
             addToWindow(backlog.remove());
         }
-        if (!backlog.isEmpty() && baseSequence < acknowledgedSequence && !awaitingCallbacks) {
-            awaitingCallbacks = true;
-            loop.addCallbackProgressListener(() -> {
-                awaitingCallbacks = false;
+        if (!backlog.isEmpty() && baseSequence < acknowledgedSequence && callbackWaitStartNanos == null) {
+            callbackWaitStartNanos = pipeline.getLoop().nanoTime();
+            callbacks.addProgressListener(() -> {
+                callbackWaitStartNanos = null;
                 fillWindow();
             });
         }
@@ -99,6 +173,11 @@ final class WriterSession {
     /** Returns whether new appends wait for an empty window, so that the writer can move to a bulk connection. */
     private boolean isDrainingWindow() {
         return bulkThresholdReached && !bulkWriter && !window.isEmpty();
+    }
+
+    /** Returns whether the next append is new, and could apply although the node refuses a resend that precedes it. */
+    private boolean isAwaitingResends() {
+        return acknowledgedSequence < lastSequenceAtOpen && backlog.element().sequence > lastSequenceAtOpen;
     }
 
     private void addToWindow(PendingAppend append) {
@@ -139,32 +218,58 @@ final class WriterSession {
         PendingAppend append = window.remove();
         windowBytes -= append.sizeBytes;
         acknowledgedSequence = append.sequence;
+        firstAttemptNanos = null;
         resolveAppend(append, () -> {
+            deliveringSequence = append.sequence;
             append.result.complete(new AppendResult(append.sequence, offset));
             deliveredSequence = append.sequence;
         });
         fillWindow();
     }
 
-    /** Fails the writer because the latest attempt of its oldest append received a permanent error. */
+    /**
+     * Handles an error of the oldest append that the queue does not retry. After a failure of the node, this writer alone
+     * resends until the request timeout, so that damage to its metadata does not delay the container's other writers.
+     */
     void refuseOldest(ErrorDetail error) {
         PendingAppend oldest = window.element();
+        firstAttemptNanos = Objects.requireNonNullElse(firstAttemptNanos, oldest.enqueueNanos);
+        Duration ageAtResend =
+                pipeline.getLoop().getTimeSince(firstAttemptNanos).plus(NODE_FAILURE_DELAY);
+        if (Errors.isNodeFailure(error) && ageAtResend.compareTo(pipeline.getTimeout()) < 0) {
+            scheduleResend();
+            return;
+        }
         // A node checks these conditions after deduplication, and they are irreversible, so they decide every attempt.
         boolean conclusive = error.getReason() == ErrorReason.SEGMENT_SEALED
+                || error.getReason() == ErrorReason.RESEND_MISMATCH
                 || (error.getReason() == ErrorReason.OFFSET_MISMATCH && error.getOffset() > oldest.expectedOffset);
         failAppends(new RequestRefusedException(error), !conclusive && isPossiblyApplied(oldest));
+    }
+
+    private void scheduleResend() {
+        while (!window.isEmpty()) {
+            backlog.addFirst(window.removeLast().withdrawFromQueue());
+        }
+        windowBytes = 0;
+        resendScheduled = true;
+        pipeline.getLoop().schedule(NODE_FAILURE_DELAY, () -> {
+            resendScheduled = false;
+            fillWindow();
+        });
     }
 
     /** Fails the writer and all its unresolved appends. Does nothing if it has already failed. */
     void fail(EpochstoreException cause) {
         if (failure == null) {
-            failAppends(cause, !window.isEmpty() && isPossiblyApplied(window.element()));
+            PendingAppend oldest = window.isEmpty() ? backlog.peek() : window.peek();
+            failAppends(cause, oldest != null && isPossiblyApplied(oldest));
         }
     }
 
     private void failAppends(EpochstoreException cause, boolean oldestPossiblyApplied) {
         EpochstoreException oldestFailure = oldestPossiblyApplied ? new OutcomeUnknownException(cause) : cause;
-        failure = new Failure(cause, oldestFailure);
+        failure = new Failure(cause, acknowledgedSequence + 1, oldestFailure);
         // A node refuses a sequence gap, so an append can have been applied only if all earlier ones can.
         boolean possiblyApplied = oldestPossiblyApplied;
         for (PendingAppend append : Iterables.concat(window, backlog)) {
@@ -186,14 +291,36 @@ final class WriterSession {
     private void resolveAppend(PendingAppend append, Runnable completion) {
         pipeline.getBuffer().release(containerId, append.payload.size());
         append.payload = ByteString.EMPTY;
-        pipeline.getLoop().queueCallback(completion);
+        pipeline.getLoop().getCallbacks().queueCallback(completion);
+        resolvedSequence = append.sequence;
+        releaseDeliveryWaiters();
     }
+
+    private void addDeliveryWaiter(DeliveryWaiter waiter) {
+        if (deliveryWaiters == null) {
+            deliveryWaiters = new PriorityQueue<>(1, Comparator.comparingLong(DeliveryWaiter::sequence));
+        }
+        deliveryWaiters.add(waiter);
+        releaseDeliveryWaiters();
+    }
+
+    private void releaseDeliveryWaiters() {
+        while (deliveryWaiters != null
+                && !deliveryWaiters.isEmpty()
+                && deliveryWaiters.element().sequence() <= resolvedSequence) {
+            CompletableFuture<Void> delivery = deliveryWaiters.remove().delivery();
+            pipeline.getLoop().getCallbacks().queueCallback(() -> delivery.complete(null));
+        }
+    }
+
+    private record DeliveryWaiter(long sequence, CompletableFuture<Void> delivery) {}
 
     /**
      * Why a writer stopped.
      *
      * @param cause the exception of the appends that were definitely not applied
-     * @param oldestFailure the exception of the first append that failed
+     * @param oldestSequence the first sequence that was not acknowledged
+     * @param oldestFailure the exception of the append with that sequence
      */
-    record Failure(EpochstoreException cause, EpochstoreException oldestFailure) {}
+    record Failure(EpochstoreException cause, long oldestSequence, EpochstoreException oldestFailure) {}
 }

@@ -35,9 +35,9 @@ class NodeCallTest {
                     .directExecutor()
                     .disableRetry()
                     .build();
-            var loop = new EventLoop(new SystemTransport(new ClientConfig(List.of(node.getAddress()))));
+            var loop = new EventLoop(new SystemTransport(new ClientConfig(List.of(node.getAddress()))), events::add);
             var call = new NodeCall<>(
-                    loop, node.getAddress(), createObservedCall(channel), new Metadata(), new Recorder());
+                    loop, node.getAddress(), () -> createObservedCall(channel), new Metadata(), new Recorder());
             call.sendLast(ReadRequest.getDefaultInstance());
             node.reads.take().complete(ReadResponse.newBuilder().setOffset(1).build());
             assertThat(channel.shutdown().awaitTermination(30, TimeUnit.SECONDS))

@@ -51,6 +51,34 @@ class RoutingFailoverTest extends ScriptedClusterFixture {
         assertThat(second.join()).isEqualTo(new AppendResult(2, 14));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sendsAppendThatWasQueuedDuringAbortedHandoff(boolean ownerPublishesRoute) throws Exception {
+        SegmentWriter bulkWriter = openWriter(nodeA, SEGMENT_ID);
+        SegmentWriter sharedWriter = openWriter(nodeA, SEGMENT_ID);
+        var first = bulkWriter.append(new byte[WriterSession.BULK_THRESHOLD_BYTES]);
+        var accepted = nodeA.takeAppend();
+        // Only the shared connection receives the redirect.
+        submitAppends(sharedWriter, 1);
+        nodeA.takeAppend().redirect(nodeC.createRoute(0, 2, false));
+        nodeC.takeAppend();
+        var queued = bulkWriter.append(PAYLOAD);
+        submitAppends(sharedWriter, 1);
+        nodeC.takeAppend();
+
+        if (ownerPublishesRoute) {
+            publishRoute(nodeA.createRoute(0, 2, true));
+        } else {
+            nodeC.close();
+        }
+        nodeA.takeAppends(2);
+        accepted.acknowledge(0);
+        first.join();
+
+        nodeA.takeAppend().acknowledge(5);
+        assertThat(queued.join()).isEqualTo(new AppendResult(2, 5));
+    }
+
     @Test
     void ignoresRouteOfOlderEpoch() throws Exception {
         var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);

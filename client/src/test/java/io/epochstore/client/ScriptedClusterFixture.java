@@ -22,6 +22,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -99,6 +100,10 @@ abstract class ScriptedClusterFixture {
                 .addAllReplies(Collections.nCopies(open.request().getWritersCount(), reply))
                 .build());
         return open.request().getWritersCount();
+    }
+
+    static List<CompletableFuture<AppendResult>> submitAppends(SegmentWriter writer, int count) {
+        return Stream.generate(() -> writer.append(PAYLOAD)).limit(count).toList();
     }
 
     static void assertRefused(CompletableFuture<?> future, ErrorReason expectedReason) {

@@ -22,6 +22,8 @@ import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
+import io.epochstore.protocol.v1.RemoveWriterRequest;
+import io.epochstore.protocol.v1.RemoveWriterResponse;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.RoutingServiceGrpc.RoutingServiceImplBase;
 import io.epochstore.protocol.v1.RoutingUpdate;
@@ -53,6 +55,7 @@ final class ScriptedNode implements AutoCloseable {
 
     final BlockingQueue<Exchange<AppendRequest, AppendResponse>> appends = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<OpenWriterRequest, OpenWriterResponse>> opens = new LinkedBlockingQueue<>();
+    final BlockingQueue<Exchange<RemoveWriterRequest, RemoveWriterResponse>> removals = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<CreateSegmentRequest, SegmentResponse>> creates = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<DrainNodeRequest, AdminResponse>> drains = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<SetRetentionRequest, SegmentResponse>> retentionChanges = new LinkedBlockingQueue<>();
@@ -249,6 +252,11 @@ final class ScriptedNode implements AutoCloseable {
         @Override
         public void openWriter(OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
             queueRequests(opens, responses).onNext(request);
+        }
+
+        @Override
+        public void removeWriter(RemoveWriterRequest request, StreamObserver<RemoveWriterResponse> responses) {
+            queueRequests(removals, responses).onNext(request);
         }
 
         @Override

@@ -10,9 +10,11 @@ import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.RemoveWriterResponse;
 import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -247,7 +249,56 @@ class SegmentWriterTest extends ScriptedClusterFixture {
                 .hasCauseInstanceOf(RequestRefusedException.class);
     }
 
-    private static List<CompletableFuture<AppendResult>> submitAppends(SegmentWriter writer, int count) {
-        return Stream.generate(() -> writer.append(PAYLOAD)).limit(count).toList();
+    @Test
+    void resumedWriterSendsNoNewAppendBehindRefusedResend() throws Exception {
+        SegmentWriter markerWriter = openWriter(nodeA, SEGMENT_ID);
+        var open = client.resumeWriter(SEGMENT_ID, UUID.randomUUID(), 5);
+        acceptOpen(nodeA, 5);
+        var results = submitAppends(open.join(), 2);
+        submitAppends(markerWriter, 1);
+
+        var received = nodeA.takeAppends(2);
+        received.get(0).refuse(ErrorReason.RESEND_MISMATCH);
+
+        assertThat(received).map(ReceivedAppend::getSequence).containsExactly(5L, 1L);
+        results.forEach(result -> assertRefused(result, ErrorReason.RESEND_MISMATCH));
+    }
+
+    @Test
+    void refusalHasTheOffsetOfItsError() throws Exception {
+        var result = openWriter(nodeA, SEGMENT_ID).appendAt(10, PAYLOAD);
+
+        nodeA.takeAppend()
+                .refuse(ErrorDetail.newBuilder()
+                        .setReason(ErrorReason.OFFSET_MISMATCH)
+                        .setOffset(17));
+
+        assertThatThrownBy(result::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        RequestRefusedException.class,
+                        refusal -> assertThat(refusal.getOffset()).hasValue(17));
+    }
+
+    @Test
+    void removesOnlyClosedWriterWhoseIdWasNeverExposed() throws Exception {
+        List<SegmentWriter> writers =
+                new ArrayList<>(List.of(openWriter(nodeA, SEGMENT_ID), openWriter(nodeA, 2 * SEGMENT_ID)));
+        writers.forEach(SegmentWriter::close);
+        assertThat(writers.get(0).getWriterId()).isNotNull();
+        writers.clear();
+
+        waitUntil(() -> {
+            System.gc();
+            return !nodeA.removals.isEmpty();
+        });
+        assertThat(nodeA.removals.take().request().getSegmentId()).isEqualTo(2 * SEGMENT_ID);
+
+        var removed = openWriter(nodeA, 3 * SEGMENT_ID).closeAndRemove();
+        var removal = nodeA.removals.take();
+        removal.complete(RemoveWriterResponse.getDefaultInstance());
+        assertThat(removal.request().getSegmentId()).isEqualTo(3 * SEGMENT_ID);
+        assertThat(removal.request().getGeneration()).isEqualTo(7);
+        removed.join();
     }
 }

@@ -209,7 +209,8 @@ final class StateMachine {
             String reason =
                     "acknowledgedSequence is %d, but the last stored sequence is %d; the store may have lost a log chunk"
                             .formatted(append.acknowledgedSequence(), storedSequence);
-            ContainerException rejection = newRejection(ErrorCode.DATA_CORRUPTED, append, reason, 0);
+            ContainerException rejection = newRejection(
+                    ErrorCode.DATA_CORRUPTED, append, reason, append.acknowledgedSequence() - storedSequence);
             if (!lossLogged) {
                 lossLogged = true;
                 LOG.error("Container {}: {}", containerId, rejection.getMessage());

@@ -1,0 +1,141 @@
+package io.epochstore.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers results on the callback thread, which runs application code. The application can complete or cancel any future
+ * that it holds, so the client only ever completes such a future, and never reads it.
+ */
+final class CallbackQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(CallbackQueue.class);
+
+    private final EventLoop loop;
+    private final Executor executor;
+
+    /** One private future for each result of {@link #toCallbackFuture} whose dependent actions have yet to run. */
+    private final Set<CompletableFuture<Void>> pendingDeliveries = ConcurrentHashMap.newKeySet();
+
+    private final List<Runnable> progressListeners = new ArrayList<>();
+    private List<Runnable> batch = new ArrayList<>();
+    private volatile @Nullable Thread callbackThread;
+    private volatile boolean waitingForAppends;
+
+    CallbackQueue(EventLoop loop, Executor executor) {
+        this.loop = loop;
+        this.executor = executor;
+    }
+
+    /** Runs {@code callback} on the callback thread, in one batch with the others of this loop task. Loop only. */
+    void queueCallback(Runnable callback) {
+        batch.add(callback);
+    }
+
+    /** Passes the callbacks of the current loop task to the callback thread. Loop only. */
+    void dispatchBatch() {
+        if (!batch.isEmpty()) {
+            List<Runnable> dispatched = batch;
+            batch = new ArrayList<>();
+            executor.execute(() -> runCallbacks(dispatched));
+        }
+    }
+
+    /** Returns a future for the application that repeats the result of {@code source} on the callback thread. */
+    @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity, as intended.
+    <T> CompletableFuture<T> toCallbackFuture(CompletableFuture<T> source) {
+        var trigger = new CallbackFuture<Void>(this);
+        CompletableFuture<T> result = trigger.thenCompose(unused -> source);
+        var delivery = new CompletableFuture<Void>();
+        pendingDeliveries.add(delivery);
+        Runnable callback = () -> {
+            trigger.complete(null);
+            pendingDeliveries.remove(delivery);
+            delivery.complete(null);
+        };
+        var unused = source.whenComplete((value, failure) -> executor.execute(() -> runCallbacks(List.of(callback))));
+        return result;
+    }
+
+    boolean isCallbackThread() {
+        return Thread.currentThread().equals(callbackThread);
+    }
+
+    /** Returns whether a callback is blocked in {@link #awaitAppends}. */
+    boolean isWaitingForAppends() {
+        return waitingForAppends;
+    }
+
+    /** Runs {@code listener} on the loop once, when the callback thread has made progress or blocks. Loop only. */
+    void addProgressListener(Runnable listener) {
+        if (progressListeners.isEmpty()) {
+            queueCallback(() -> loop.execute(this::notifyProgress));
+        }
+        progressListeners.add(listener);
+    }
+
+    /** Blocks until {@code future} completes, which requires the acknowledgement of appends. */
+    void awaitAppends(CompletableFuture<?> future) throws InterruptedException {
+        if (!isCallbackThread()) {
+            loop.awaitCompletion(future);
+            return;
+        }
+        waitingForAppends = true;
+        loop.execute(this::notifyProgress);
+        try {
+            loop.awaitCompletion(future);
+        } finally {
+            waitingForAppends = false;
+        }
+    }
+
+    /**
+     * Blocks until the callbacks of all earlier requests have run, or for {@code timeout}, since a callback may wait for
+     * the caller. Returns at once on the client's own threads.
+     */
+    void awaitCallbacks(Duration timeout) throws InterruptedException {
+        if (isCallbackThread() || loop.isLoopThread()) {
+            return;
+        }
+        var queueEnd = new CompletableFuture<Void>();
+        loop.execute(() -> queueCallback(() -> queueEnd.complete(null)));
+        CompletableFuture<Void> waitEnd = CompletableFuture.allOf(
+                queueEnd, CompletableFuture.allOf(pendingDeliveries.toArray(CompletableFuture<?>[]::new)));
+        NodeTransport.Timer timer = loop.schedule(timeout, () -> {
+            LOG.warn("The client closes although a callback has not returned within {} ms", timeout.toMillis());
+            waitEnd.complete(null);
+        });
+        try {
+            loop.awaitCompletion(waitEnd);
+        } finally {
+            timer.cancel();
+        }
+    }
+
+    private void notifyProgress() {
+        List<Runnable> listeners = List.copyOf(progressListeners);
+        progressListeners.clear();
+        listeners.forEach(Runnable::run);
+    }
+
+    private void runCallbacks(List<Runnable> callbacks) {
+        callbackThread = Thread.currentThread();
+        for (Runnable callback : callbacks) {
+            try {
+                callback.run();
+            } catch (Throwable failure) {
+                LOG.error("Uncaught exception in a client callback", failure);
+            }
+            // An interrupt status that one callback leaves set would abort a blocking call of the next.
+            boolean unused = Thread.interrupted();
+        }
+        callbackThread = null;
+    }
+}

@@ -1,0 +1,212 @@
+package io.epochstore.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.ErrorReason;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The public API under concurrent, cancelled, interrupted and re-entrant calls. */
+class ConcurrentUseTest extends ScriptedClusterFixture {
+    @Test
+    void concurrentOpensOfOneWriterIdHaveDifferentTokens() throws Exception {
+        reconnectClient(createConfig().setLinger(Duration.ofMillis(200)));
+        UUID writerId = UUID.randomUUID();
+        var first = client.openWriter(SEGMENT_ID, writerId);
+        var second = client.resumeWriter(SEGMENT_ID, writerId, 1);
+
+        List<Long> tokens = new ArrayList<>();
+        for (int lastSequence = 0; lastSequence < 2; lastSequence++) {
+            waitUntil(() -> !nodeA.opens.isEmpty());
+            tokens.add(nodeA.opens.element().request().getOpenToken());
+            assertThat(acceptOpen(nodeA, lastSequence)).isOne();
+        }
+
+        assertThat(tokens).doesNotHaveDuplicates();
+        assertThat(first.join().getLastSequenceAtOpen()).isZero();
+        assertThat(second.join().getLastSequenceAtOpen()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flushIgnoresFutureThatTheCallerCompleted(boolean cancelled) throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var result = writer.append(PAYLOAD);
+        assertThat(cancelled ? result.cancel(false) : result.complete(new AppendResult(1, 0)))
+                .isTrue();
+
+        var flush = startBlockingCall(writer::flush);
+        nodeA.takeAppend().refuse(ErrorReason.SEGMENT_SEALED);
+
+        assertRefused(flush, ErrorReason.SEGMENT_SEALED);
+    }
+
+    @Test
+    void subscriptionIgnoresCompletionThatTheCallerCompleted() {
+        Subscription subscription = client.subscribe(SEGMENT_ID, 5, (offset, data) -> {});
+        subscription.getCompletion().complete(99L);
+
+        subscription.close();
+
+        assertThat(subscription.getCompletion().join()).isEqualTo(5);
+    }
+
+    @Test
+    void closeRefusesLaterAppendsAndFinishesEarlierOnes() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var earlier = writer.append(PAYLOAD);
+        var close = startBlockingCall(client::close);
+
+        assertThat(writer.append(PAYLOAD)).isCompletedExceptionally();
+        assertFailed(writer.tryAppend(PAYLOAD).orElseThrow(), UnavailableException.class);
+        nodeA.takeAppend().acknowledge(3);
+        close.join();
+
+        assertThat(earlier).isCompletedWithValue(new AppendResult(1, 3));
+        assertThatThrownBy(writer::flush).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void closeReturnsAfterTheCallbacksOfAllRequests() throws Exception {
+        var release = new CompletableFuture<Void>();
+        List<CompletableFuture<?>> results = List.of(
+                blockCallbackThread(openWriter(nodeA, SEGMENT_ID), release),
+                client.openWriter(SEGMENT_ID),
+                client.read(SEGMENT_ID, 0, 1),
+                client.updateRetention(SEGMENT_ID, policy -> policy),
+                client.subscribe(SEGMENT_ID, 0, (offset, data) -> {}).getCompletion());
+
+        var close = startBlockingCall(() -> {
+            client.close();
+            assertThat(results).allMatch(CompletableFuture::isDone);
+        });
+        release.complete(null);
+
+        close.join();
+    }
+
+    @Test
+    void closeEndsAlthoughCallbackNeverReturns() throws Exception {
+        reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(2)));
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var release = new CompletableFuture<Void>();
+        var callback = blockCallbackThread(writer, release);
+        int window = ProtocolLimits.MAX_UNACKNOWLEDGED_APPENDS;
+        var results = submitAppends(writer, window);
+        nodeA.takeAppends(window - 1).forEach(append -> append.acknowledge(0));
+
+        client.close();
+
+        assertThat(callback).isNotDone();
+        release.complete(null);
+        assertFailed(results.get(window - 1), UnavailableException.class);
+    }
+
+    @Test
+    void callbackMayCloseItsWriterAndTheClient() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var closed = writer.append(PAYLOAD).thenRun(writer::close).thenRun(client::close);
+
+        nodeA.takeAppend().acknowledge(0);
+
+        closed.join();
+        assertFailed(client.openWriter(SEGMENT_ID), UnavailableException.class);
+    }
+
+    @Test
+    void callbackThatWouldDeadlockFails() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var first = writer.append(PAYLOAD);
+        var second = writer.append(PAYLOAD);
+        var callbacks = List.of(
+                first.thenRun(writer::flush),
+                first.thenRun(second::join),
+                first.thenRun(() -> client.truncateSegment(SEGMENT_ID, 0).join()));
+
+        nodeA.takeAppends(2).forEach(append -> append.acknowledge(0));
+
+        callbacks.forEach(callback -> assertFailed(callback, IllegalStateException.class));
+        assertThat(second.join().sequence()).isEqualTo(2);
+    }
+
+    @Test
+    void smallAppendDoesNotOvertakeWaiterForBufferMemory() throws Exception {
+        reconnectClient(createConfig().setAppendBufferBytes(10_000));
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        submitAppends(writer, 1);
+        var large = startBlockingCall(() -> writer.append(new byte[20_000]).join());
+
+        assertThat(writer.tryAppend(PAYLOAD)).isEmpty();
+
+        nodeA.takeAppend().acknowledge(0);
+        nodeA.takeAppend().acknowledge(9);
+        large.join();
+    }
+
+    @Test
+    void closeReleasesWaiterForBufferMemory() throws Exception {
+        SegmentWriter writer = openWriterWithFullBuffer();
+        var blocked = startBlockingCall(() -> writer.append(PAYLOAD).join());
+
+        var close = startBlockingCall(client::close);
+
+        assertFailed(blocked, UnavailableException.class);
+        nodeA.takeAppend().acknowledge(0);
+        close.join();
+    }
+
+    @Test
+    void interruptLeavesWriterUsableButEndsOutputStream() throws Exception {
+        SegmentWriter writer = openWriterWithFullBuffer();
+        var output = new SegmentOutputStream(writer);
+
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(() -> output.write(new byte[300 << 10])).hasCauseInstanceOf(UnavailableException.class);
+        assertThatThrownBy(writer::flush).isInstanceOf(OutcomeUnknownException.class);
+        assertThat(Thread.interrupted()).isTrue();
+
+        nodeA.takeAppend().acknowledge(0);
+        assertThatThrownBy(() -> output.write(1)).isInstanceOf(IOException.class);
+        var result = writer.append(PAYLOAD);
+        nodeA.takeAppend().acknowledge(9);
+        assertThat(result.join()).isEqualTo(new AppendResult(2, 9));
+    }
+
+    private SegmentWriter openWriterWithFullBuffer() throws InterruptedException {
+        reconnectClient(createConfig().setAppendBufferBytes(1));
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        submitAppends(writer, 1);
+        return writer;
+    }
+
+    /** Returns once the callback of one append of {@code writer} waits for {@code release}. */
+    private CompletableFuture<Void> blockCallbackThread(SegmentWriter writer, CompletableFuture<Void> release)
+            throws InterruptedException {
+        var started = new CompletableFuture<Void>();
+        var callback = writer.append(PAYLOAD).thenRun(() -> {
+            started.complete(null);
+            release.join();
+        });
+        nodeA.takeAppend().acknowledge(0);
+        started.join();
+        return callback;
+    }
+
+    /** Runs {@code call} on a new thread, and returns once it blocks or has ended. */
+    private static CompletableFuture<Void> startBlockingCall(Runnable call) throws InterruptedException {
+        List<Thread> threads = new ArrayList<>();
+        var result = CompletableFuture.runAsync(call, task -> threads.add(new Thread(task)));
+        threads.get(0).start();
+        waitUntil(() -> result.isDone() || threads.get(0).getState() == Thread.State.WAITING);
+        return result;
+    }
+}

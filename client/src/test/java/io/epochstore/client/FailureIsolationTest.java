@@ -1,0 +1,149 @@
+package io.epochstore.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.epochstore.client.ScriptedNode.ReceivedAppend;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.protocol.v1.SubscriptionEvent;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Every failure reaches the calls that it affects, and leaves the client usable. */
+class FailureIsolationTest extends ScriptedClusterFixture {
+    @Test
+    void checkedExceptionOfListenerFailsOnlyItsSubscription() throws Exception {
+        Subscription failing =
+                client.subscribe(SEGMENT_ID, 0, (offset, data) -> throwUndeclared(new IOException("injected")));
+        var stream = nodeA.subscribes.take();
+        List<String> delivered = new CopyOnWriteArrayList<>();
+        Subscription other = client.subscribe(SEGMENT_ID, 0, (offset, data) -> delivered.add(data.toStringUtf8()));
+        nodeA.subscribes.take();
+
+        var event = SubscriptionEvent.newBuilder().setLength(1).setEndOfSegment(true);
+        stream.respond(SubscribeResponse.newBuilder()
+                .addEvents(event.setSubscriptionId(1))
+                .addEvents(event.setSubscriptionId(2))
+                .setPayload(ByteString.copyFromUtf8("aa"))
+                .build());
+
+        assertFailed(failing.getCompletion(), IOException.class);
+        assertThat(other.getCompletion().join()).isOne();
+        assertThat(delivered).containsExactly("a");
+    }
+
+    @Test
+    void malformedOwnerAddressDelaysOnlyItsContainer() throws Exception {
+        var delayed = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+        var attempt = nodeA.takeAppend();
+        attempt.redirect(nodeC.createRoute(0, 2, true).toBuilder()
+                .setAddress("not an address")
+                .build());
+        waitUntil(attempt.exchange().responses()::isCancelled);
+
+        var other = openWriter(nodeB, CONTAINER_1_SEGMENT_ID).append(PAYLOAD);
+        nodeB.takeAppend().acknowledge(1);
+        assertThat(other.join().offset()).isOne();
+
+        publishRoute(nodeC.createRoute(0, 3, true));
+        nodeC.takeAppend().acknowledge(2);
+        assertThat(delayed.join().offset()).isEqualTo(2);
+    }
+
+    @Test
+    void exceptionInLoopTaskFailsPendingCallsButNotLaterOnes() throws Exception {
+        SegmentWriter idleWriter = openWriter(nodeA, SEGMENT_ID);
+        var append = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+        nodeA.takeAppend();
+        var read = client.read(SEGMENT_ID, 0, 1);
+        Subscription subscription = client.subscribe(SEGMENT_ID, 0, (offset, data) -> {});
+
+        // The event's length exceeds the payload.
+        nodeA.subscribes
+                .take()
+                .respond(SubscribeResponse.newBuilder()
+                        .addEvents(SubscriptionEvent.newBuilder().setLength(1))
+                        .build());
+
+        assertFailed(append, OutcomeUnknownException.class);
+        assertFailed(read, UnavailableException.class);
+        assertFailed(subscription.getCompletion(), UnavailableException.class);
+        publishRoute(nodeC.createRoute(0, 2, true));
+        var later = idleWriter.append(PAYLOAD);
+        nodeC.takeAppend().acknowledge(9);
+        assertThat(later.join().offset()).isEqualTo(9);
+    }
+
+    @Test
+    void subscriptionFailsOnceAnotherClusterHasReplacedItsOwn() throws Exception {
+        try (var foreignNode = new ScriptedNode("other-cluster")) {
+            nodes.forEach(node -> node.addMember(foreignNode));
+            reconnectClient(createConfig().setConnectTimeout(Duration.ofSeconds(2)));
+            Subscription subscription = client.subscribe(SEGMENT_ID, 0, (offset, data) -> {});
+            nodeA.subscribes.take();
+
+            nodes.forEach(ScriptedNode::close);
+
+            assertThatThrownBy(subscription.getCompletion()::join)
+                    .hasCauseInstanceOf(UnavailableException.class)
+                    .hasMessageContainingAll(foreignNode.getAddress(), "other-cluster");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DATA_CORRUPTED", "INTERNAL"})
+    void writerResendsAfterReadErrorOfNode(ErrorReason reason) throws Exception {
+        SegmentWriter otherWriter = openWriter(nodeA, SEGMENT_ID);
+        var results = submitAppends(openWriter(nodeA, SEGMENT_ID), 2);
+        var other = otherWriter.append(PAYLOAD);
+        var sent = nodeA.takeAppends(3);
+        sent.get(0).refuse(reason);
+        sent.get(1).refuse(ErrorReason.SEQUENCE_GAP);
+
+        var resent = nodeA.takeAppends(2);
+        sent.get(2).acknowledge(0);
+        assertThat(other.join().offset()).isZero();
+        resent.forEach(append -> append.acknowledge(append.getSequence()));
+
+        assertThat(resent).map(ReceivedAppend::payload).containsOnly(PAYLOAD);
+        assertThat(results).map(result -> result.join().offset()).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void persistentReadErrorFailsWriterWithItsReason() throws Exception {
+        reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(2)));
+        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+
+        do {
+            nodeA.takeAppend().refuse(ErrorReason.DATA_CORRUPTED);
+            waitUntil(() -> result.isDone() || !nodeA.appends.isEmpty());
+        } while (!result.isDone());
+
+        assertRefused(result, ErrorReason.DATA_CORRUPTED);
+    }
+
+    @Test
+    void lossOfAcknowledgedAppendsFailsWriterWithoutResend() throws Exception {
+        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+
+        nodeA.takeAppend()
+                .refuse(ErrorDetail.newBuilder()
+                        .setReason(ErrorReason.DATA_CORRUPTED)
+                        .setOffset(1));
+
+        assertRefused(result, ErrorReason.DATA_CORRUPTED);
+    }
+
+    @SuppressWarnings("unchecked") // The erased cast is what bypasses the compiler's check.
+    private static <T extends Exception> void throwUndeclared(Exception failure) throws T {
+        throw (T) failure;
+    }
+}
