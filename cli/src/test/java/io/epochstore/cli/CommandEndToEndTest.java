@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
 import io.epochstore.cli.output.ExitCodes;
@@ -22,8 +23,11 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
+import java.io.SequenceInputStream;
 import java.io.StringWriter;
 import java.io.Writer;
 import java.net.InetAddress;
@@ -31,6 +35,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -91,6 +96,69 @@ class CommandEndToEndTest {
                         .getText())
                 .isEqualTo("012");
         assertThat(runCommand("segment", "append", name).getText()).contains("Appended 0 bytes");
+    }
+
+    @Test
+    void appendReportsFailureWhileItsInputIsIdle() throws IOException {
+        try (var pipe = new PipedOutputStream()) {
+            var input = new PipedInputStream(pipe);
+            pipe.write(1);
+
+            runMain(input, new StringWriter(), "segment", "append", name, "--expected-offset=3", getServerOption())
+                    .assertFailure(ExitCodes.CONFLICT, "0 bytes of the input were acknowledged");
+        }
+    }
+
+    @Test
+    void appendCountsAcknowledgedBytesWhileItsInputIsIdle() {
+        var error = new StringWriter();
+        @SuppressWarnings("InputStreamSlowMultibyteRead") // It has no bytes.
+        var idleInput = new InputStream() {
+            @Override
+            public int read() {
+                while (!error.toString().contains("3 bytes acknowledged")) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+                }
+                return -1;
+            }
+        };
+        var input = new SequenceInputStream(new ByteArrayInputStream(new byte[3]), idleInput);
+
+        assertThat(runMain(input, error, "segment", "append", name, getServerOption())
+                        .getText())
+                .contains("3 bytes at offset 10");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"append, <&-, 2, standard input is closed", "read, >&-, 1, cannot write to standard output"})
+    void launcherReportsClosedStandardDescriptor(
+            String command, String redirection, int expectedExitCode, String expectedMessage, @TempDir Path home)
+            throws Exception {
+        // Without a pom.xml in its home, the launcher builds nothing.
+        for (String directory : List.of("bin", "conf")) {
+            Files.createSymbolicLink(
+                    home.resolve(directory), Path.of("..", directory).toRealPath());
+        }
+        var builder = new ProcessBuilder(
+                "bash",
+                "-c",
+                "exec \"$0\" \"$@\" " + redirection,
+                home.resolve("bin/epochstore").toString(),
+                "segment",
+                command,
+                command,
+                getServerOption());
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        builder.environment().put("EPOCHSTORE_JAVA_OPTIONS", "-cp " + System.getProperty("java.class.path"));
+        assertThat(runCommand("segment", "create", command).exitCode()).isZero();
+        assertThat(runWithInput(new byte[1], "segment", "append", command).exitCode())
+                .isZero();
+
+        Process process = builder.start();
+
+        assertThat(process.getErrorStream()).asString(UTF_8).contains(expectedMessage);
+        assertThat(process.waitFor()).isEqualTo(expectedExitCode);
+        assertThat(runCommand("segment", "info", command).getText()).contains("length=1 ");
     }
 
     @Test
@@ -355,17 +423,25 @@ class CommandEndToEndTest {
     }
 
     private static CommandResult runWithInput(byte[] input, String... arguments) {
-        String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
         return runMain(
-                input, Stream.concat(Stream.of(arguments), Stream.of(server)).toArray(String[]::new));
+                input,
+                Stream.concat(Stream.of(arguments), Stream.of(getServerOption()))
+                        .toArray(String[]::new));
+    }
+
+    private static String getServerOption() {
+        return "--server=" + cluster.processes().getNodeAddresses().getFirst();
     }
 
     private static CommandResult runMain(byte[] input, String... arguments) {
+        return runMain(new ByteArrayInputStream(input), new StringWriter(), arguments);
+    }
+
+    private static CommandResult runMain(InputStream input, StringWriter error, String... arguments) {
         InputStream originalInput = System.in;
         PrintStream originalOutput = System.out;
         ByteString.Output output = ByteString.newOutput();
-        var error = new StringWriter();
-        System.setIn(new ByteArrayInputStream(input));
+        System.setIn(input);
         System.setOut(new PrintStream(output, true, UTF_8));
         try {
             int exitCode =

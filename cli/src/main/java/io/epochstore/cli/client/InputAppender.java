@@ -6,28 +6,31 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.client.AppendResult;
+import io.epochstore.client.EpochstoreException;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.protocol.ProtocolLimits;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayDeque;
-import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Appends an input stream to a segment, with memory bounded by the client's append buffer. For one use. */
 final class InputAppender {
     private static final int STREAMING_APPEND_BYTES = 256 << 10;
+    private static final long WRITER_REMOVAL_TIMEOUT_SECONDS = 1;
 
     private final SegmentWriter writer;
     private final @Nullable Long expectedOffset;
-    private final Queue<SubmittedAppend> pending = new ArrayDeque<>();
-    private long submittedBytes;
     private final AtomicLong acknowledgedBytes = new AtomicLong();
-    private @Nullable Long firstOffset;
+    private final AtomicLong firstOffset = new AtomicLong(Long.MAX_VALUE);
+
+    /** Completes when the input has ended or an append has failed, and fails if the input cannot be submitted. */
+    private final CompletableFuture<Void> submission = new CompletableFuture<>();
+
+    private long submittedBytes;
 
     /** If {@code expectedOffset} is set, the input must be stored contiguously from that offset. */
     InputAppender(SegmentWriter writer, @Nullable Long expectedOffset) {
@@ -37,12 +40,13 @@ final class InputAppender {
 
     /** Sends the bytes of each read at once, so that a slow pipe is not buffered. */
     Summary appendStream(InputStream input) throws IOException {
-        byte[] buffer = new byte[STREAMING_APPEND_BYTES];
-        for (int length = input.read(buffer); length > 0; length = input.read(buffer)) {
-            submitAppend(ByteString.copyFrom(buffer, 0, length));
-            while (!pending.isEmpty() && pending.element().result().isDone()) {
-                awaitOldest();
-            }
+        // A read can block indefinitely, and must not delay the report of a failed append.
+        Thread.ofPlatform().daemon().name("input-reader").start(() -> submitStream(input));
+        try {
+            submission.join();
+        } catch (CompletionException failure) {
+            var _ = awaitSummary();
+            throw createFailure(requireNonNull(failure.getCause()));
         }
         return awaitSummary();
     }
@@ -64,34 +68,50 @@ final class InputAppender {
         return acknowledgedBytes + " bytes acknowledged";
     }
 
+    private void submitStream(InputStream input) {
+        try {
+            byte[] buffer = new byte[STREAMING_APPEND_BYTES];
+            for (int length = input.read(buffer); length > 0 && !submission.isDone(); length = input.read(buffer)) {
+                submitAppend(ByteString.copyFrom(buffer, 0, length));
+            }
+            submission.complete(null);
+        } catch (IOException | RuntimeException | Error failure) {
+            submission.completeExceptionally(failure);
+        }
+    }
+
     private void submitAppend(ByteString payload) {
-        pending.add(new SubmittedAppend(
-                payload.size(),
-                expectedOffset == null
-                        ? writer.append(payload)
-                        : writer.appendAt(expectedOffset + submittedBytes, payload)));
-        submittedBytes += payload.size();
+        int sizeBytes = payload.size();
+        CompletableFuture<AppendResult> append = expectedOffset == null
+                ? writer.append(payload)
+                : writer.appendAt(expectedOffset + submittedBytes, payload);
+        submittedBytes += sizeBytes;
+        var _ = append.whenComplete((result, failure) -> {
+            if (failure == null) {
+                firstOffset.accumulateAndGet(result.offset(), Math::min);
+                acknowledgedBytes.addAndGet(sizeBytes);
+            } else {
+                submission.complete(null);
+            }
+        });
     }
 
     private Summary awaitSummary() throws IOException {
-        while (!pending.isEmpty()) {
-            awaitOldest();
+        try {
+            // A failed removal only leaves a row of metadata.
+            writer.closeAndRemove()
+                    .exceptionally(_ -> null)
+                    .completeOnTimeout(null, WRITER_REMOVAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join();
+        } catch (EpochstoreException failure) {
+            throw createFailure(failure);
         }
-        return new Summary(firstOffset, acknowledgedBytes.get());
+        return new Summary(acknowledgedBytes.get() == 0 ? null : firstOffset.get(), acknowledgedBytes.get());
     }
 
-    private void awaitOldest() throws IOException {
-        SubmittedAppend append = pending.remove();
-        try {
-            firstOffset = Objects.requireNonNullElse(
-                    firstOffset, append.result().join().offset());
-            acknowledgedBytes.addAndGet(append.sizeBytes());
-        } catch (CompletionException failure) {
-            Throwable cause = requireNonNull(failure.getCause());
-            throw new IOException(
-                    "%s (%s bytes of the input were acknowledged)".formatted(cause.getMessage(), acknowledgedBytes),
-                    cause);
-        }
+    private IOException createFailure(Throwable cause) {
+        return new IOException(
+                "%s (%s bytes of the input were acknowledged)".formatted(cause.getMessage(), acknowledgedBytes), cause);
     }
 
     /**
@@ -100,6 +120,4 @@ final class InputAppender {
      * @param offset the segment offset of the input's first byte, or null for an empty input
      */
     record Summary(@Nullable Long offset, long appendedBytes) {}
-
-    private record SubmittedAppend(int sizeBytes, CompletableFuture<AppendResult> result) {}
 }

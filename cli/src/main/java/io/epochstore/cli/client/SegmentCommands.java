@@ -72,7 +72,12 @@ public final class SegmentCommands {
             @Mixin ResultPrinter printer)
             throws IOException {
         checkArgument(!Files.isDirectory(file), "input file %s is a directory", file);
-        try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file);
+        boolean standardInput = file.toString().equals("-");
+        // The launcher replaces a closed standard input with a directory.
+        checkArgument(
+                !standardInput || !Files.isDirectory(Path.of("/dev/stdin")),
+                "standard input is closed or is a directory");
+        try (InputStream input = standardInput ? System.in : Files.newInputStream(file);
                 EpochstoreClient client = connection.connectClient()) {
             var appender = new InputAppender(
                     client.openWriter(name.getInfo(client).segmentId()).join(), expectedOffset);
