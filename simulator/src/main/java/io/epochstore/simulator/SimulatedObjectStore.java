@@ -126,7 +126,10 @@ public final class SimulatedObjectStore {
 
         private void receive() {
             switch (fault) {
-                case StoreFault.None(), StoreFault.PartialDelete() -> respond(execute());
+                case StoreFault.None(),
+                        StoreFault.PartialDelete(),
+                        StoreFault.CorruptResponse(),
+                        StoreFault.ReportAbsent() -> respond(execute());
                 case StoreFault.Fail(Kind kind) -> fail(kind);
                 case StoreFault.LoseResponse() -> {
                     execute();
@@ -198,7 +201,7 @@ public final class SimulatedObjectStore {
 
         @Override
         public Optional<ObjectContent> read(String key, ByteRange range) {
-            return call(Operation.READ, List.of(key), _ -> backingStore.read(key, range))
+            return call(Operation.READ, List.of(key), fault -> readWithFault(key, range, fault))
                     .map(this::copyContent);
         }
 
@@ -237,6 +240,26 @@ public final class SimulatedObjectStore {
             T result = scheduler.await(new Exchange<>(new StoreRequest(name, operation, keys), effect).send());
             confirmedOffsetNanos = Math.max(confirmedOffsetNanos, offsetNanos);
             return result;
+        }
+
+        private Optional<ObjectContent> readWithFault(String key, ByteRange range, StoreFault fault) {
+            return switch (fault) {
+                case StoreFault.ReportAbsent() -> Optional.empty();
+                case StoreFault.CorruptResponse() ->
+                    backingStore.read(key, range).map(this::invertRandomBit);
+                default -> backingStore.read(key, range);
+            };
+        }
+
+        private ObjectContent invertRandomBit(ObjectContent content) {
+            try (content) {
+                byte[] bytes = content.toByteArray();
+                if (bytes.length > 0) {
+                    bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+                }
+                return new ObjectContent(
+                        Unpooled.wrappedBuffer(bytes), content.objectSize(), content.creationTimeMillis());
+            }
         }
 
         private ObjectContent copyContent(ObjectContent content) {

@@ -30,6 +30,12 @@ public sealed interface StoreFault {
     /** The request executes and is answered, and executes again {@code delay} later. */
     record Duplicate(Duration delay) implements StoreFault {}
 
+    /** The response to a read has one bit inverted. Other requests are not affected. */
+    record CorruptResponse() implements StoreFault {}
+
+    /** A read finds no object, although it may exist. Other requests are not affected. */
+    record ReportAbsent() implements StoreFault {}
+
     /** A delete is throttled for a random half of its keys. Other requests are not affected. */
     record PartialDelete() implements StoreFault {}
 }

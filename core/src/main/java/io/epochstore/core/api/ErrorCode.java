@@ -39,6 +39,8 @@ public enum ErrorCode {
     NOT_OWNER,
     /** The container stopped while the request was in the log pipeline: retry at the current owner. */
     OUTCOME_UNKNOWN,
+    /** The store refuses an object that a query needs, or the query met a defect. */
+    INTERNAL,
     /** A stored object is corrupt or missing. The message names its key. */
     DATA_CORRUPTED
 }

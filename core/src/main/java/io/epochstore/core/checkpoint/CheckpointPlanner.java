@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogOperation;
 import java.time.Duration;
@@ -38,13 +39,13 @@ record CheckpointPlanner(EpochContext context, VersionSet versions, int segmentC
     record PlannedChunk(ChunkKey key, List<SegmentRun> runs) {}
 
     /** Allocates the chunks for the consecutive chunks {@code log}. Blocks on table reads. */
-    List<PlannedChunk> planChunks(List<LogHeader> log) {
+    List<PlannedChunk> planChunks(List<LogHeader> log, LogContents contents) {
         long logMillis = log.getLast().commitTimeMillis() - log.getFirst().commitTimeMillis();
         int targetBytes =
                 Math.clamp(logMillis * CHUNK_BYTES_PER_LOG_MILLI, MIN_TARGET_CHUNK_BYTES, MAX_TARGET_CHUNK_BYTES);
         List<PlannedChunk> plan = new ArrayList<>();
         List<SegmentRun> packed = new ArrayList<>();
-        for (SegmentRun run : SegmentRun.groupBySegment(log)) {
+        for (SegmentRun run : SegmentRun.groupBySegment(log, contents::getIntactSections)) {
             if (run.getLength() < segmentChunkBytes) {
                 packed.add(run);
                 continue;
@@ -85,8 +86,13 @@ record CheckpointPlanner(EpochContext context, VersionSet versions, int segmentC
     /** Misses the changes in earlier checkpoints that are still unpublished, which costs only space. */
     private Map<Long, RetentionPolicy> loadPolicies(List<Long> segmentIds, List<LogHeader> log) {
         Map<Long, RetentionPolicy> policies = new HashMap<>();
-        context.readLatest(versions::getCurrent, version -> version.metadata().getSegments(segmentIds))
-                .forEach(found -> found.ifPresent(row -> policies.put(row.segmentId(), row.retention())));
+        try {
+            context.readLatest(
+                            versions::getCurrent, version -> version.metadata().getSegments(segmentIds))
+                    .forEach(found -> found.ifPresent(row -> policies.put(row.segmentId(), row.retention())));
+        } catch (CorruptObjectException _) {
+            // The upload must go on, since it frees the memory of the log. The publication waits for the table.
+        }
         for (LogHeader header : log) {
             for (LogOperation operation : header.getControlOperations()) {
                 if (operation instanceof LogOperation.CreateSegment create) {

@@ -47,7 +47,7 @@ final class CheckpointUploader {
     }
 
     private UploadedCheckpoint uploadContents(List<LiveChunk> log, LogContents contents) {
-        List<PlannedChunk> plan = planner.planChunks(Lists.transform(log, LiveChunk::getHeader));
+        List<PlannedChunk> plan = planner.planChunks(Lists.transform(log, LiveChunk::getHeader), contents);
         versions.commitIntents(plan.stream().map(PlannedChunk::key).toList());
         List<ExtentRow> extents = new ArrayList<>();
         List<PackRow> packs = new ArrayList<>();
@@ -67,6 +67,7 @@ final class CheckpointUploader {
                         chunk.extents().stream().map(PackRow.LiveExtent::of).toList()));
             }
         }
+        log.forEach(chunk -> extents.addAll(contents.getDamagedExtents(chunk.getHeader())));
         return new UploadedCheckpoint(log, extents, packs);
     }
 

@@ -96,6 +96,11 @@ public final class Checkpointer implements AutoCloseable {
         return bufferedBytes.get();
     }
 
+    /** Returns whether no checkpoint can start until an earlier one is published. */
+    public boolean isSaturated() {
+        return unpublishedCount == settings.maxConcurrency();
+    }
+
     /** Checkpoints the whole live log without waiting for a threshold. */
     public void requestCheckpoint() {
         requestedCount = addedCount;
@@ -131,8 +136,7 @@ public final class Checkpointer implements AutoCloseable {
             timer.cancel();
             List<LiveChunk> log = takePrefix();
             unpublishedCount++;
-            uploads.addLast(context.getScheduler()
-                    .fork("checkpoint", () -> context.runWithPinnedInputs(() -> uploader.upload(log))));
+            uploads.addLast(context.getScheduler().fork("checkpoint", () -> uploader.upload(log)));
             context.executeAfter(uploads.getLast(), _ -> {
                 state.releaseContents(log);
                 publishUploaded();

@@ -4,17 +4,26 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.epoch.EpochContext;
+import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.layout.UnreadableRangeException;
 import io.epochstore.core.log.LogChunk;
+import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogReader;
 import io.epochstore.core.log.SegmentOperations;
+import io.epochstore.core.metadata.ExtentRow;
+import io.epochstore.core.metadata.TimeIndex;
 import io.epochstore.core.segment.LiveChunk;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.runtime.Parallel;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Holds the bytes of one checkpoint's log chunks. One task loads and closes it; in between, any task may read it. */
 final class LogContents implements AutoCloseable {
@@ -23,6 +32,7 @@ final class LogContents implements AutoCloseable {
     private final EpochContext context;
     private final MemoryBudget recoveryBudget;
     private final Map<LogKey, LogChunk> chunks = new ConcurrentHashMap<>();
+    private final Map<LogKey, SalvagedSections> salvagedSections = new ConcurrentHashMap<>();
     private long chargedBytes;
 
     LogContents(EpochContext context, MemoryBudget recoveryBudget) {
@@ -39,13 +49,62 @@ final class LogContents implements AutoCloseable {
         }
         recoveryBudget.acquireBlocking(LiveChunk.sumSizeBytes(inherited), context.getScheduler());
         chargedBytes = LiveChunk.sumSizeBytes(inherited);
-        var reader = new LogReader(context.store());
+
         Parallel.forEach(
                 context.uncancellableScheduler(),
                 "checkpoint-read",
                 MAX_CONCURRENT_READS,
                 inherited,
-                chunk -> addChunk(reader.readChunk(chunk.getHeader()).orElseThrow(chunk::newMissingException)));
+                this::loadInheritedChunk);
+    }
+
+    private void loadInheritedChunk(LiveChunk chunk) {
+        LogHeader header = chunk.getHeader();
+        var reader = new LogReader(context.store());
+        try {
+            addChunk(context.rereadOnFailure(() -> reader.readChunk(header).orElseThrow(chunk::newMissingException)));
+        } catch (CorruptObjectException failure) {
+            var content = new LogChunk(header, readUnverified(header));
+            addChunk(content);
+            SalvagedSections sections = SalvagedSections.classifyAppends(content);
+            salvagedSections.put(header.key(), sections);
+            for (SegmentOperations run : sections.damaged()) {
+                context.damage()
+                        .addFailure(new UnreadableRangeException(
+                                failure, run.segmentId(), run.startOffset(), run.getEndOffset()));
+            }
+        }
+    }
+
+    /** Returns as much of the chunk as the store returns, which may be nothing. */
+    private ByteBuf readUnverified(LogHeader header) {
+        try (ObjectContent content = context.store()
+                .objects()
+                .read(header.key().format(), ByteRange.of(0, header.sizeBytes()))
+                .orElse(null)) {
+            return content == null ? Unpooled.EMPTY_BUFFER : content.bytes().retainedSlice();
+        } catch (CorruptObjectException _) {
+            return Unpooled.EMPTY_BUFFER;
+        }
+    }
+
+    /** Returns the sections of a loaded chunk, without its damaged appends. */
+    List<SegmentOperations> getIntactSections(LogHeader header) {
+        SalvagedSections sections = salvagedSections.get(header.key());
+        return sections == null ? header.segments() : sections.intact();
+    }
+
+    /** Returns an extent for each run of damaged appends in a loaded chunk. */
+    List<ExtentRow> getDamagedExtents(LogHeader header) {
+        return Stream.ofNullable(salvagedSections.get(header.key()))
+                .flatMap(sections -> sections.damaged().stream())
+                .map(run -> ExtentRow.ofDamagedRange(
+                        run.segmentId(),
+                        run.startOffset(),
+                        run.payloadLength(),
+                        header.key(),
+                        TimeIndex.of(run.getEndOffset(), header.commitTimeMillis())))
+                .toList();
     }
 
     /** Returns the bytes of {@code run} as slices, which are valid until {@link #close}. */

@@ -32,7 +32,11 @@ final class Publication implements Transaction {
             log.addAll(checkpoint.log());
             checkpoint.extents().forEach(extent -> tables.prepareBatch().putExtent(extent));
             checkpoint.packs().forEach(pack -> tables.prepareBatch().putPack(pack));
-            checkpoint.extents().stream().map(ExtentRow::chunk).distinct().forEach(this::publishIntent);
+            checkpoint.extents().stream()
+                    .filter(extent -> !extent.isDamaged())
+                    .map(ExtentRow::chunk)
+                    .distinct()
+                    .forEach(this::publishIntent);
         }
         LogKey first = log.getFirst().getHeader().key();
         checkState(
@@ -40,6 +44,13 @@ final class Publication implements Transaction {
         ChangedRows.writeRows(new Snapshot(base.metadata(), log), tables);
         LogKey last = log.getLast().getHeader().key();
         edits.add(new JournalEdit.AdvanceLog(last.epoch(), last.offset() + 1, LiveChunk.sumSizeBytes(log)));
+        // The same record drops the marks of the chunks that damaged extents keep, so no version ever contains them.
+        checkpoints.stream()
+                .flatMap(checkpoint -> checkpoint.extents().stream())
+                .filter(ExtentRow::isInLog)
+                .map(ExtentRow::chunk)
+                .distinct()
+                .forEach(key -> removeGarbage(key, 1));
     }
 
     private LogKey getLogStart() {

@@ -6,6 +6,7 @@ import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.epoch.OneShotTimer;
 import io.epochstore.core.journal.JournalEdit;
 import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.TableChunkDescriptor;
 import io.epochstore.core.layout.TableKey;
 import io.epochstore.core.table.MergePlan;
@@ -14,7 +15,9 @@ import io.epochstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A publication applies the waiting checkpoints and then the waiting transactions, writes their rows, and
  * commits one journal record. Table merges are published between publications, so the tables that a publication reads
- * cannot be collected while it runs.
+ * cannot be collected while it runs. A publication that needs a damaged table chunk waits for it, and merges avoid it.
  */
 public final class Publisher implements AutoCloseable {
     private final EpochContext context;
@@ -34,6 +37,7 @@ public final class Publisher implements AutoCloseable {
     private final TableMerger merger;
     private final Duration maxDelay;
     private final OneShotTimer timer;
+    private final OneShotTimer damagePollTimer;
     private Batch waiting = new Batch();
     private boolean publishing;
     private boolean merging;
@@ -42,6 +46,9 @@ public final class Publisher implements AutoCloseable {
 
     /** A table key whose intent the previous publication recorded, which saves one journal record for each. */
     private @Nullable TableKey reservedTableKey;
+
+    /** The failure for whose object the running publication waits. */
+    private volatile @Nullable CorruptObjectException publicationFailure;
 
     /** The input of one publication. */
     private static final class Batch {
@@ -64,17 +71,17 @@ public final class Publisher implements AutoCloseable {
         this.merger = new TableMerger(context, tableStore, versions, tableBudget);
         this.maxDelay = maxDelay;
         this.timer = new OneShotTimer(context.executor(), this::publishNow);
+        this.damagePollTimer = new OneShotTimer(context.executor(), this::startDueWork);
     }
 
-    /** Runs {@code body} once in a publication, and returns its result when its changes are durable. Thread-safe. */
+    /** Runs {@code body} in a publication, and returns its result when its changes are durable. Thread-safe. */
     public <T> CompletableFuture<T> submitTransaction(Urgency urgency, Function<Transaction, T> body) {
         var result = new CompletableFuture<T>();
         context.executor().execute(() -> {
-            CompletableFuture<Void> durable = waiting.durable;
-            waiting.transactions.add(transaction -> {
-                T value = body.apply(transaction);
-                Futures.addListener(durable, () -> result.complete(value));
-            });
+            // A repeated publication runs the body again, and the last result counts.
+            var value = new AtomicReference<T>();
+            waiting.transactions.add(transaction -> value.set(body.apply(transaction)));
+            Futures.addListener(waiting.durable, () -> result.complete(value.get()));
             if (urgency == Urgency.IMMEDIATE) {
                 publishNow();
             } else if (!closed) {
@@ -97,10 +104,29 @@ public final class Publisher implements AutoCloseable {
         startDueWork();
     }
 
+    /** Returns the failure of a table chunk without which nothing can be published. Thread-safe. */
+    public Optional<CorruptObjectException> findBlockingDamage() {
+        List<TableChunkDescriptor> tables = versions.getCurrent().journal().tables();
+        return tableStore.isLevel0Full(tables) && planMerge(tables).isEmpty()
+                ? findDamagedTable(tables)
+                : Optional.ofNullable(publicationFailure);
+    }
+
+    private Optional<CorruptObjectException> findDamagedTable(List<TableChunkDescriptor> tables) {
+        return tables.stream()
+                .flatMap(table -> context.damage().findFailure(table.key()).stream())
+                .findFirst();
+    }
+
+    private Optional<MergePlan> planMerge(List<TableChunkDescriptor> tables) {
+        return tableStore.planMerge(tables, key -> context.damage().containsObject(key.format()));
+    }
+
     /** Starts no more publications or merges. */
     @Override
     public void close() {
         closed = true;
+        damagePollTimer.cancel();
         timer.cancel();
     }
 
@@ -110,7 +136,10 @@ public final class Publisher implements AutoCloseable {
         }
         List<TableChunkDescriptor> tables = versions.getCurrent().journal().tables();
         if (!merging) {
-            tableStore.planMerge(tables).ifPresent(this::startMerge);
+            planMerge(tables).ifPresent(this::startMerge);
+        }
+        if (!merging && tableStore.planMerge(tables).isPresent()) {
+            damagePollTimer.startIfIdle(EpochContext.DAMAGE_POLL_INTERVAL);
         }
         // While level 0 is full, only the merge that relieves it is published.
         boolean takesBatch =
@@ -143,16 +172,22 @@ public final class Publisher implements AutoCloseable {
     }
 
     private void publish(Batch batch, @Nullable MergeResult merge) {
-        versions.commitEdits(context.runWithPinnedInputs(() -> prepareEdits(batch, merge)));
+        List<TableKey> takenKeys = new ArrayList<>();
+        List<JournalEdit> edits = context.retryUntilReadable(
+                () -> prepareEdits(batch, merge, takenKeys), failure -> publicationFailure = failure);
+        publicationFailure = null;
+        versions.commitEdits(edits);
         if (merge != null) {
             tableStore.evictChunks(merge.inputs());
         }
     }
 
-    private List<JournalEdit> prepareEdits(Batch batch, @Nullable MergeResult merge) {
+    /** {@code takenKeys} accumulates the table keys of all attempts, of which each abandons those of the earlier ones. */
+    private List<JournalEdit> prepareEdits(Batch batch, @Nullable MergeResult merge, List<TableKey> takenKeys) {
         DurableVersion base = versions.getCurrent();
-        try (var tables = new Level0Writer(context, tableStore, tableBudget, base, this::takeTableKey)) {
+        try (var tables = new Level0Writer(context, tableStore, tableBudget, base, () -> takeTableKey(takenKeys))) {
             var publication = new Publication(base, tables);
+            takenKeys.forEach(publication::abandonIntent);
             if (merge != null) {
                 publication.addEdits(merge.edits());
             }
@@ -170,13 +205,14 @@ public final class Publisher implements AutoCloseable {
         }
     }
 
-    private TableKey takeTableKey() {
+    private TableKey takeTableKey(List<TableKey> takenKeys) {
         TableKey key = reservedTableKey;
         reservedTableKey = null;
         if (key == null) {
             key = versions.allocateTableKey();
             versions.commitIntents(List.of(key));
         }
+        takenKeys.add(key);
         return key;
     }
 

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Consecutive bytes of one segment, as the sections of log chunks that hold them. Immutable once it is returned. */
 final class SegmentRun {
@@ -22,23 +23,29 @@ final class SegmentRun {
         addSection(first);
     }
 
-    /** Returns the bytes that the consecutive chunks {@code log} add to each segment, in order of segment id. */
-    static List<SegmentRun> groupBySegment(List<LogHeader> log) {
+    /**
+     * Returns the bytes that the consecutive chunks {@code log} add to each segment, in order of segment id and offset. A
+     * segment has several runs if {@code getSections} omits some of its bytes.
+     */
+    static List<SegmentRun> groupBySegment(
+            List<LogHeader> log, Function<LogHeader, List<SegmentOperations>> getSections) {
+        List<SegmentRun> sorted = new ArrayList<>();
         Map<Long, SegmentRun> runs = new HashMap<>();
         for (LogHeader header : log) {
-            for (SegmentOperations section : header.segments()) {
+            for (SegmentOperations section : getSections.apply(header)) {
                 if (section.payloadLength() == 0) {
                     continue;
                 }
                 SegmentRun run = runs.get(section.segmentId());
-                if (run == null) {
-                    runs.put(section.segmentId(), new SegmentRun(section));
+                if (run == null || section.startOffset() > run.start.offset() + run.length) {
+                    sorted.add(new SegmentRun(section));
+                    runs.put(section.segmentId(), sorted.getLast());
                 } else {
                     run.addSection(section);
                 }
             }
         }
-        List<SegmentRun> sorted = new ArrayList<>(runs.values());
+
         sorted.sort(Comparator.comparingLong(run -> run.start.segmentId()));
         return sorted;
     }

@@ -3,6 +3,7 @@ package io.epochstore.core.checkpoint;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.journal.JournalEdit;
+import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.TableChunkDescriptor;
 import io.epochstore.core.layout.TableKey;
 import io.epochstore.core.table.MergePlan;
@@ -15,13 +16,22 @@ import java.util.stream.Stream;
 record TableMerger(EpochContext context, TableStore tableStore, VersionSet versions, MemoryBudget tableBudget) {
     record MergeResult(List<TableKey> inputs, List<JournalEdit> edits) {}
 
-    /** Records intents, writes the outputs of {@code plan}, and returns what publishes them. Blocks. */
+    /** Records intents, writes the outputs of {@code plan}, and returns what publishes them, or abandons them if an input is damaged. Blocks. */
     MergeResult mergeTables(MergePlan plan) {
         List<TableKey> keys = Stream.generate(versions::allocateTableKey)
                 .limit(plan.maxOutputCount())
                 .toList();
         versions.commitIntents(keys);
-        List<TableChunkDescriptor> outputs = mergeWithinBudget(plan, keys);
+        List<TableChunkDescriptor> outputs;
+        try {
+            outputs = context.rereadOnFailure(() -> mergeWithinBudget(plan, keys));
+        } catch (CorruptObjectException _) {
+            return new MergeResult(
+                    List.of(),
+                    keys.stream()
+                            .<JournalEdit>map(JournalEdit.AbandonIntent::new)
+                            .toList());
+        }
         List<JournalEdit> edits = new ArrayList<>();
         edits.add(new JournalEdit.ReplaceTables(plan.getInputKeys(), outputs));
         keys.subList(outputs.size(), keys.size()).forEach(unused -> edits.add(new JournalEdit.AbandonIntent(unused)));
@@ -32,7 +42,7 @@ record TableMerger(EpochContext context, TableStore tableStore, VersionSet versi
         long heapBytes = tableStore.estimateMergeHeapBytes(plan);
         tableBudget.acquireBlocking(heapBytes, context.getScheduler());
         try {
-            return context.runWithPinnedInputs(() -> tableStore.merge(plan, keys));
+            return tableStore.merge(plan, keys);
         } finally {
             tableBudget.release(heapBytes);
         }

@@ -6,7 +6,7 @@ import io.epochstore.core.metadata.MetadataBatch;
 /**
  * Exclusive access to the next version of the tables and the journal. Valid only inside the function that receives it.
  *
- * <p>There is no rollback: validate first, then write. An exception stops the container.
+ * <p>An unreadable table discards all changes, and the function runs again. Any other exception stops the container.
  */
 public interface Transaction {
     /** Returns the durable rows, overlaid with all changes that will be published together with this transaction. */

@@ -5,6 +5,7 @@ import static io.epochstore.core.chunk.ChunkExtent.BLOCK_BYTES;
 import io.epochstore.core.layout.BinaryWriter;
 import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.UnreadableRangeException;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -75,10 +76,10 @@ final class BlockChecksums {
             int computed = applyMask(blockCrc32cs[index], blockIndex);
             if (stored != computed) {
                 long offset = extent.startOffset() + (long) blockIndex * BLOCK_BYTES;
-                throw new CorruptObjectException(
-                        extent.chunk(),
-                        "the block at offset %d of segment %d has stored checksum %08x, computed %08x"
-                                .formatted(offset, extent.segmentId(), stored, computed));
+                var mismatch = new CorruptObjectException(
+                        extent.chunk(), "a block has stored checksum %08x, computed %08x".formatted(stored, computed));
+                throw new UnreadableRangeException(
+                        mismatch, extent.segmentId(), offset, Math.min(offset + BLOCK_BYTES, extent.getEndOffset()));
             }
         }
     }

@@ -68,12 +68,11 @@ public final class ChunkBuilder implements AutoCloseable {
         addMetadata(footer);
         if (createObject() == CreateResult.ALREADY_EXISTS) {
             // An earlier attempt whose response was lost may have created the object.
-            byte[] stored = store.objects()
-                    .readBytes(key.format(), ByteRange.ofSuffix(footer.length))
-                    .orElseThrow(() -> store.diagnoseMissingObject(key, key.epoch(), "a create found it present"));
-            if (!Arrays.equals(stored, footer)) {
-                throw new CorruptObjectException(key, "it exists with content that its owner did not write");
-            }
+            store.verifyExistingObject(key, ByteRange.ofSuffix(footer.length), stored -> {
+                if (!Arrays.equals(stored, footer)) {
+                    throw new CorruptObjectException(key, "it exists with content that its owner did not write");
+                }
+            });
         }
         return sizeBytes;
     }

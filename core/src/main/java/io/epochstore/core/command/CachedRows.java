@@ -2,13 +2,9 @@ package io.epochstore.core.command;
 
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.segment.SegmentState;
-import io.epochstore.core.segment.Snapshot;
 import io.epochstore.core.segment.WriterState;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Function;
 
 /** The segment, name and writer rows on which the state machine works. Confined to the epoch's executor. */
 final class CachedRows implements AutoCloseable {
@@ -60,27 +56,9 @@ final class CachedRows implements AutoCloseable {
         return segments.hasUnloaded() || names.hasUnloaded() || writers.hasUnloaded();
     }
 
-    /**
-     * Returns a blocking query for the rows pinned since the previous call. The query touches no state of this object;
-     * it returns the action that installs the rows on the executor.
-     */
-    Function<Snapshot, Runnable> planLoad() {
-        RowCache.Load<Long, SegmentState> segmentLoad = segments.takeUnloaded();
-        RowCache.Load<String, NameBinding> nameLoad = names.takeUnloaded();
-        RowCache.Load<WriterKey, WriterState> writerLoad = writers.takeUnloaded();
-        return snapshot -> {
-            Map<Long, SegmentState> segmentRows = snapshot.loadSegments(segmentLoad.getKeys());
-            Map<WriterKey, WriterState> writerRows = snapshot.loadWriters(writerLoad.getKeys());
-            Map<String, NameBinding> nameRows = new HashMap<>();
-            snapshot.loadSegmentsByName(nameLoad.getKeys())
-                    .forEach((name, segment) ->
-                            nameRows.put(name, new NameBinding(segment.getId(), segment.getCreationToken())));
-            return () -> {
-                segmentLoad.install(segmentRows);
-                nameLoad.install(nameRows);
-                writerLoad.install(writerRows);
-            };
-        };
+    /** Returns the load of the rows pinned since the previous call. */
+    RowLoad planLoad() {
+        return new RowLoad(segments.takeUnloaded(), names.takeUnloaded(), writers.takeUnloaded());
     }
 
     /** Takes the excess from the largest cache first, so that short-lived writers do not displace their segments. */

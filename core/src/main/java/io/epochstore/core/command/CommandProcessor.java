@@ -6,6 +6,7 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.commit.CommitSettings;
 import io.epochstore.core.commit.GroupCommit;
 import io.epochstore.core.epoch.EpochContext;
+import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.segment.CommittedState;
 import io.epochstore.core.segment.MemoryAccount;
 import io.epochstore.core.segment.Snapshot;
@@ -16,7 +17,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * Applies an epoch's commands strictly in arrival order. Confined to the epoch's executor.
@@ -140,17 +140,28 @@ public final class CommandProcessor {
         }
         runningLoadCount++;
         Long blockedSerial = blockedSerials.last();
-        Function<Snapshot, Runnable> loadRows = rows.planLoad();
+        RowLoad load = rows.planLoad();
         boolean needsCounters = !machine.hasCounters();
-        Function<Snapshot, LoadResult> query = snapshot -> new LoadResult(
-                loadRows.apply(snapshot), needsCounters ? Optional.of(snapshot.loadCounters()) : Optional.empty());
-        context.startTask("load-rows", () -> state.read(query), result -> {
+
+        context.startTask("load-rows", () -> readRows(load, needsCounters), result -> {
             result.installRows().run();
             result.counters().ifPresent(machine::installCounters);
             runningLoadCount--;
             blockedSerials.remove(blockedSerial);
             processQueue();
         });
+    }
+
+    /** Blocks. No row is usable without the counters, since every operation needs a commit time. */
+    private LoadResult readRows(RowLoad load, boolean needsCounters) {
+        try {
+            return new LoadResult(
+                    load.readRows(context, state),
+                    needsCounters ? Optional.of(state.read(Snapshot::loadCounters)) : Optional.empty());
+        } catch (CorruptObjectException failure) {
+            return new LoadResult(
+                    () -> load.installFailure(context.damage().toMutationError(failure)), Optional.empty());
+        }
     }
 
     /** Stops applying commands, and returns those not applied; the caller fails them or passes them on. */

@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.epoch.DamageRegistry;
 import io.epochstore.core.epoch.EpochContext;
+import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.segment.CommittedState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -54,14 +58,21 @@ final class DuplicateResolver {
         List<Duplicate> duplicates = running.stream()
                 .flatMap(request -> request.duplicates().stream())
                 .toList();
-        context.startTask(
-                "find-original-offsets",
-                () -> state.read(snapshot -> DuplicateLookup.findOutcomes(snapshot, duplicates)),
-                outcomes -> {
-                    running.forEach(request ->
-                            request.onOutcomes().accept(duplicate -> requireNonNull(outcomes.get(duplicate))));
-                    running = List.of();
-                    startLookupIfIdle();
-                });
+        context.startTask("find-original-offsets", () -> findOutcomes(duplicates), outcomes -> {
+            running.forEach(request -> request.onOutcomes().accept(outcomes));
+            running = List.of();
+            startLookupIfIdle();
+        });
+    }
+
+    /** Blocks. A failure is always retryable, because it also reaches duplicates whose own rows are readable. */
+    private Function<Duplicate, Outcome<Long>> findOutcomes(List<Duplicate> duplicates) {
+        try {
+            Map<Duplicate, Outcome<Long>> outcomes =
+                    state.read(snapshot -> DuplicateLookup.findOutcomes(snapshot, duplicates));
+            return duplicate -> requireNonNull(outcomes.get(duplicate));
+        } catch (CorruptObjectException failure) {
+            return _ -> Command.toFailure(DamageRegistry.toMutationError(failure, Duration.ZERO));
+        }
     }
 }

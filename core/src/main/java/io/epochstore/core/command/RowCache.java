@@ -1,7 +1,6 @@
 package io.epochstore.core.command;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import io.epochstore.core.api.ContainerException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +39,10 @@ final class RowCache<K, V> {
             unloaded.add(entry);
         } else {
             entry.reused = true;
+            if (entry.awaitsReload && commandSerial > entry.lastCommandSerial) {
+                entry.awaitsReload = false;
+                unloaded.add(entry);
+            }
         }
         entry.lastCommandSerial = Math.max(entry.lastCommandSerial, commandSerial);
         return entry;
@@ -94,7 +97,11 @@ final class RowCache<K, V> {
         private @Nullable V value;
         private boolean loaded;
         private boolean reused;
+        private boolean awaitsReload;
         private long lastCommandSerial;
+
+        /** Why the latest load failed. Ignored once the entry is loaded. */
+        private @Nullable ContainerException loadFailure;
 
         private Entry(RowCache<K, V> cache, K key) {
             this.cache = cache;
@@ -105,9 +112,12 @@ final class RowCache<K, V> {
             return key;
         }
 
+        /** Returns the row, or throws {@link ContainerException} if it is unreadable. */
         @Nullable
         V getValue() {
-            checkState(loaded, "row %s is not loaded", key);
+            if (!loaded) {
+                throw loadFailure != null ? loadFailure : new IllegalStateException("row " + key + " is not loaded");
+            }
             return value;
         }
 
@@ -128,6 +138,18 @@ final class RowCache<K, V> {
     record Load<K, V>(List<Entry<K, V>> entries) {
         List<K> getKeys() {
             return entries.stream().map(Entry::getKey).toList();
+        }
+
+        List<Load<K, V>> splitByRow() {
+            return entries.stream().map(entry -> new Load<>(List.of(entry))).toList();
+        }
+
+        /** Fails the commands that have pinned these entries. The next command that pins one loads it again. */
+        void installFailure(ContainerException failure) {
+            for (Entry<K, V> entry : entries) {
+                entry.loadFailure = failure;
+                entry.awaitsReload = !entry.loaded;
+            }
         }
 
         /** Installs the loaded rows. An entry that {@link RowCache#put} has set meanwhile keeps its value. */

@@ -8,7 +8,6 @@ import io.epochstore.core.checkpoint.Transaction;
 import io.epochstore.core.checkpoint.Urgency;
 import io.epochstore.core.chunk.ChunkBuilder;
 import io.epochstore.core.chunk.ChunkExtent;
-import io.epochstore.core.chunk.ChunkReader;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.SegmentChunkKey;
 import io.epochstore.core.maintenance.MaintenanceContext;
@@ -34,7 +33,6 @@ final class BatchRewriter {
     private final Scheduler scheduler;
     private final ByteBufAllocator allocator;
     private final MemoryBudget memoryBudget;
-    private final ChunkReader reader;
 
     private record Output(CompactionJob job, SegmentChunkKey key) {
         ExtentRow toRow() {
@@ -53,7 +51,6 @@ final class BatchRewriter {
         this.scheduler = context.getScheduler();
         this.allocator = allocator;
         this.memoryBudget = memoryBudget;
-        this.reader = new ChunkReader(context.store(), scheduler);
     }
 
     /**
@@ -63,21 +60,30 @@ final class BatchRewriter {
      * @param onCorruption told of each damaged or lost input; the jobs that do not need it continue
      */
     void rewriteBatch(List<CompactionJob> jobs, Consumer<CorruptObjectException> onCorruption) {
-        ReadPlan plan = ReadPlan.coalesceExtents(
-                listInputs(jobs).stream().map(ExtentRow::getLocation).toList());
+        ReadPlan plan = ReadPlan.coalesceExtents(listInputs(jobs).stream()
+                .filter(input -> !input.isInLog())
+                .map(ExtentRow::getLocation)
+                .toList());
+        List<ExtentRow> logInputs =
+                listInputs(jobs).stream().filter(ExtentRow::isInLog).toList();
+        long sizeBytes = plan.sizeBytes()
+                + logInputs.stream().mapToLong(ExtentRow::length).sum();
         List<Output> outputs;
-        memoryBudget.acquireBlocking(plan.sizeBytes(), scheduler);
+        memoryBudget.acquireBlocking(sizeBytes, scheduler);
         try (var buffers = new InputBuffers()) {
+            var reader = new InputReader(context, buffers, onCorruption);
+            Parallel.forEach(
+                    scheduler, "compaction-read", MAX_CONCURRENT_REQUESTS, plan.requests(), reader::readCoalesced);
             Parallel.forEach(
                     scheduler,
                     "compaction-read",
                     MAX_CONCURRENT_REQUESTS,
-                    plan.requests(),
-                    request -> readInputs(request, buffers, onCorruption));
+                    logInputs,
+                    input -> reader.readExtent(input.chunk(), input.segmentId(), input.startOffset()));
             outputs =
                     uploadOutputs(jobs.stream().filter(buffers::containsInputs).toList(), buffers);
         } finally {
-            memoryBudget.release(plan.sizeBytes());
+            memoryBudget.release(sizeBytes);
         }
         if (!outputs.isEmpty()) {
             commitImmediately(transaction -> publishOutputs(transaction, outputs));
@@ -86,32 +92,6 @@ final class BatchRewriter {
 
     private static List<ExtentRow> listInputs(List<CompactionJob> jobs) {
         return jobs.stream().flatMap(job -> job.inputs().stream()).toList();
-    }
-
-    private void readInputs(
-            List<ChunkExtent> request, InputBuffers buffers, Consumer<CorruptObjectException> onCorruption) {
-        try {
-            buffers.putBuffers(request, reader.readExtents(request));
-        } catch (CorruptObjectException failure) {
-            ChunkExtent extent = request.getFirst();
-            if (!failure.isMissing()) {
-                onCorruption.accept(failure);
-            } else if (isReferenced(extent)) {
-                long epoch = context.host().getDurableVersion().journal().epoch();
-                switch (context.store().diagnoseMissingObject(extent.chunk(), epoch, "an extent references it")) {
-                    case CorruptObjectException loss -> onCorruption.accept(loss);
-                    case RuntimeException fenced -> throw fenced;
-                }
-            }
-        }
-    }
-
-    /** Returns false if {@code extent} was truncated after planning, which explains the absence of its chunk. */
-    private boolean isReferenced(ChunkExtent extent) {
-        return context.host()
-                .readDurable(version -> version.metadata().findExtent(extent.segmentId(), extent.startOffset()))
-                .filter(row -> row.getLocation().equals(extent))
-                .isPresent();
     }
 
     /** Abandons its intents if it fails. After it has returned, nothing may fail before the caller resolves them. */

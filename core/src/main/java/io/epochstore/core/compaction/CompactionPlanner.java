@@ -2,13 +2,15 @@ package io.epochstore.core.compaction;
 
 import com.google.common.math.LongMath;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.epoch.DamageRegistry;
 import io.epochstore.core.metadata.ExtentRow;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.metadata.SegmentRow;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Chooses the jobs of one segment from one version of the tables. Thread-safe; its methods block. */
-record CompactionPlanner(MetadataView rows, CompactionSettings settings, long timeMillis) {
+record CompactionPlanner(MetadataView rows, DamageRegistry damage, CompactionSettings settings, long timeMillis) {
     /** Bounds the memory of one plan. A later round continues where it ends. */
     private static final int MAX_SCANNED_EXTENTS = 4 * CompactionJob.MAX_INPUTS;
 
@@ -44,7 +46,35 @@ record CompactionPlanner(MetadataView rows, CompactionSettings settings, long ti
                 .toList();
         boolean includesPartialRun =
                 extents.size() < MAX_SCANNED_EXTENTS && (mode == Mode.ALL || packed.needsPartialChunk(settings));
-        return ExtentGrouper.groupExtents(extents, minOffset, includesPartialRun, settings);
+        List<CompactionJob> jobs = new ArrayList<>();
+        int firstIndex = 0;
+        for (int index = 0; index < extents.size(); index++) {
+            if (isExcluded(extents.get(index), mode)) {
+                jobs.addAll(ExtentGrouper.groupExtents(
+                        extents.subList(firstIndex, index), minOffset, /* includesPartialRun= */ true, settings));
+                firstIndex = index + 1;
+            }
+        }
+        jobs.addAll(ExtentGrouper.groupExtents(
+                extents.subList(firstIndex, extents.size()), minOffset, includesPartialRun, settings));
+        return jobs;
+    }
+
+    /** Returns a job for each extent in a log chunk that may have been restored. Rewriting them all releases the chunk. */
+    List<CompactionJob> planLogExtentJobs(Mode mode) {
+        return rows.scanDamagedExtents()
+                .limit(MAX_SCANNED_EXTENTS)
+                .flatMap(entry -> rows.findExtent(entry.segmentId(), entry.startOffset()).stream())
+                .filter(extent -> !isExcluded(extent, mode))
+                .map(extent -> new CompactionJob(List.of(extent)))
+                .toList();
+    }
+
+    /** An operator's request tries a damaged extent again, and reports it. */
+    private boolean isExcluded(ExtentRow extent, Mode mode) {
+        return mode == Mode.DUE
+                && damage.overlapsDamage(
+                        extent.chunk(), extent.segmentId(), extent.startOffset(), extent.getEndOffset());
     }
 
     /** Returns an offset before the small chunks that a job can absorb. Their size and age are bounded, unlike the history. */

@@ -1,6 +1,7 @@
 package io.epochstore.core.compaction;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.checkpoint.DurableVersion;
 import io.epochstore.core.compaction.CompactionPlanner.Mode;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.maintenance.MaintenanceContext;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ public final class Compactor {
     public void compactNow() {
         context.host().checkpointNow();
         loop.runExclusively(() -> {
+            rewriteLogExtents(Mode.ALL);
             List<PackedSegment> segments = scanPacks();
             // Fixed end offsets keep concurrent appends from prolonging the loop.
             Map<Long, Long> endOffsets =
@@ -78,6 +81,7 @@ public final class Compactor {
     }
 
     private Duration compactDueSegments() {
+        rewriteLogExtents(Mode.DUE);
         // The oldest are chosen, then ordered by id as in a pack, so that the GETs of one batch coalesce.
         List<PackedSegment> segments = scanPacks().stream()
                 .filter(segment -> segment.needsCompaction(settings))
@@ -105,11 +109,7 @@ public final class Compactor {
         List<Boolean> results =
                 Parallel.map(context.getScheduler(), "compaction-batch", MAX_CONCURRENT_BATCHES, groups, group -> {
                     List<CompactionJob> jobs = planJobs(group, mode);
-                    partitionIntoBatches(
-                                    jobs,
-                                    CompactionJob::getLength,
-                                    job -> job.inputs().size())
-                            .forEach(batch -> rewriter.rewriteBatch(batch, corruption::set));
+                    rewriteJobs(jobs, corruption::set);
                     return !jobs.isEmpty();
                 });
         CorruptObjectException failure = corruption.get();
@@ -119,9 +119,23 @@ public final class Compactor {
         return results.contains(true);
     }
 
+    /** A failure is expected, and its record in the damage registry is how a new owner learns of these extents. */
+    private void rewriteLogExtents(Mode mode) {
+        rewriteJobs(context.host().readDurable(version -> createPlanner(version).planLogExtentJobs(mode)), _ -> {});
+    }
+
+    private void rewriteJobs(List<CompactionJob> jobs, Consumer<CorruptObjectException> onCorruption) {
+        partitionIntoBatches(jobs, CompactionJob::getLength, job -> job.inputs().size())
+                .forEach(batch -> rewriter.rewriteBatch(batch, onCorruption));
+    }
+
+    private CompactionPlanner createPlanner(DurableVersion version) {
+        return new CompactionPlanner(version.metadata(), context.damage(), settings, context.getTimeMillis());
+    }
+
     private List<CompactionJob> planJobs(List<PackedSegment> segments, Mode mode) {
         return context.host().readDurable(version -> {
-            var planner = new CompactionPlanner(version.metadata(), settings, context.getTimeMillis());
+            CompactionPlanner planner = createPlanner(version);
             return Parallel.map(
                             context.getScheduler(),
                             "compaction-plan",

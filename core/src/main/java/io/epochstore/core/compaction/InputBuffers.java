@@ -1,6 +1,7 @@
 package io.epochstore.core.compaction;
 
-import io.epochstore.core.chunk.ChunkExtent;
+import io.epochstore.core.checkpoint.SegmentOffset;
+import io.epochstore.core.metadata.ExtentRow;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,21 +15,19 @@ import java.util.concurrent.CancellationException;
  * <p>A cancelled batch closes it without waiting for its tasks, so bytes that arrive later are released at once.
  */
 final class InputBuffers implements AutoCloseable {
-    private final Map<ChunkExtent, ByteBuf> buffers = new LinkedHashMap<>();
+    private final Map<SegmentOffset, ByteBuf> buffers = new LinkedHashMap<>();
     private boolean closed;
 
-    /** Takes ownership of {@code contents}, the bytes of each of {@code extents}. */
-    synchronized void putBuffers(List<ChunkExtent> extents, List<ByteBuf> contents) {
-        for (int index = 0; index < extents.size(); index++) {
-            buffers.put(extents.get(index), contents.get(index));
-        }
+    /** Takes ownership of {@code content}, the bytes of the extent at {@code startOffset} of a segment. */
+    synchronized void putBuffer(long segmentId, long startOffset, ByteBuf content) {
+        buffers.put(new SegmentOffset(segmentId, startOffset), content);
         if (closed) {
             close();
         }
     }
 
     synchronized boolean containsInputs(CompactionJob job) {
-        return job.inputs().stream().allMatch(input -> buffers.containsKey(input.getLocation()));
+        return job.inputs().stream().allMatch(input -> buffers.containsKey(getStart(input)));
     }
 
     /** Transfers the bytes of each input of {@code job} to the caller, who releases them. */
@@ -37,7 +36,7 @@ final class InputBuffers implements AutoCloseable {
             throw new CancellationException("the compaction batch has ended");
         }
         return job.inputs().stream()
-                .map(input -> Objects.requireNonNull(buffers.remove(input.getLocation())))
+                .map(input -> Objects.requireNonNull(buffers.remove(getStart(input))))
                 .toList();
     }
 
@@ -46,5 +45,9 @@ final class InputBuffers implements AutoCloseable {
         closed = true;
         buffers.values().forEach(ByteBuf::release);
         buffers.clear();
+    }
+
+    private static SegmentOffset getStart(ExtentRow extent) {
+        return new SegmentOffset(extent.segmentId(), extent.startOffset());
     }
 }

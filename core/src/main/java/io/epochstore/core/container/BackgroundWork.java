@@ -34,7 +34,7 @@ final class BackgroundWork {
     private final Auditor auditor;
 
     BackgroundWork(NodeResources node, EpochContext epoch, MaintenanceHost host, BooleanSupplier retentionPaused) {
-        this.context = new MaintenanceContext(host, epoch.store(), epoch.environment());
+        this.context = new MaintenanceContext(host, epoch);
         this.compactor = new Compactor(
                 context,
                 node.allocator(),
@@ -54,6 +54,7 @@ final class BackgroundWork {
         marker.start();
         collector.start();
         auditor.start();
+        new DamageMonitor(context).start();
     }
 
     /** Observes a log chunk, so that the status reflects truncations that await a checkpoint. Call it in log order. */

@@ -2,7 +2,6 @@ package io.epochstore.core.container;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.Damage;
-import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.epoch.DamageRegistry;
 import io.epochstore.core.layout.CorruptObjectException;
 import java.time.Duration;
@@ -16,18 +15,16 @@ import java.util.List;
 record BlockedTakeover(CorruptObjectException failure, long startNanos) {
     Damage toDamage() {
         return new Damage(
-                List.of(new Damage.DamagedObject(failure.getKey(), getCause(), /* metadata= */ true)), List.of());
+                List.of(new Damage.DamagedObject(
+                        failure.getKey(), String.valueOf(failure.getMessage()), /* metadata= */ true)),
+                List.of());
     }
 
     ContainerException toQueryError() {
-        return new ContainerException(ErrorCode.DATA_CORRUPTED, getCause());
+        return DamageRegistry.toQueryError(failure);
     }
 
     ContainerException toMutationError(long nowNanos) {
-        return DamageRegistry.toMutationError(getCause(), Duration.ofNanos(nowNanos - startNanos));
-    }
-
-    private String getCause() {
-        return String.valueOf(failure.getMessage());
+        return DamageRegistry.toMutationError(failure, Duration.ofNanos(nowNanos - startNanos));
     }
 }

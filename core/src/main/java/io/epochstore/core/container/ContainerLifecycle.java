@@ -19,6 +19,7 @@ import io.epochstore.runtime.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -112,6 +113,11 @@ final class ContainerLifecycle {
         executor.execute(() -> dispatch(new Request(start, fail)));
     }
 
+    /** Runs {@code action} on the executor with the current owner, if any. It is neither queued nor refused. */
+    void executeNow(Consumer<Optional<EpochOwner>> action) {
+        executor.execute(() -> action.accept(Optional.ofNullable(owner)));
+    }
+
     void submitCommand(Command<?> command) {
         if (command.admit(instance.account())) {
             executor.execute(() -> dispatchCommand(command));
@@ -157,6 +163,7 @@ final class ContainerLifecycle {
         ContainerStatus.State state = phase.reportedState;
         EpochOwner current = owner;
         BlockedTakeover blocked = blockedTakeover;
+        Damage takeoverDamage = blocked == null ? Damage.NONE : blocked.toDamage();
         return new ContainerStatus(
                 containerId,
                 state,
@@ -165,7 +172,7 @@ final class ContainerLifecycle {
                 instance.load().toLoad(),
                 current == null ? ContainerStatus.Backlog.NONE : current.getBacklog(),
                 takeoverCost,
-                blocked == null ? Damage.NONE : blocked.toDamage());
+                current == null ? takeoverDamage : current.getDamage());
     }
 
     /** Applies to every retention pass that starts after this call, in any epoch. */
@@ -239,6 +246,7 @@ final class ContainerLifecycle {
                 scope.getEnvironment(),
                 node.environment().scheduler(),
                 scope.getStore(),
+                scope.getDamage(),
                 journal.epoch(),
                 executor,
                 node.allocator(),
@@ -327,9 +335,7 @@ final class ContainerLifecycle {
             return;
         }
         phase = Phase.TERMINATED;
-        if (cause instanceof CorruptObjectException) {
-            refusal = new ContainerException(ErrorCode.DATA_CORRUPTED, String.valueOf(cause.getMessage()));
-        } else if (cause != null) {
+        if (cause != null) {
             refusal = new ContainerException(ErrorCode.NOT_OWNER, refusal.getMessage() + ": " + cause);
         }
         try {

@@ -13,7 +13,6 @@ import io.epochstore.core.checkpoint.VersionSet;
 import io.epochstore.core.command.Command;
 import io.epochstore.core.command.SegmentCommand;
 import io.epochstore.core.epoch.EpochContext;
-import io.epochstore.core.layout.FencedException;
 import io.epochstore.core.layout.SegmentChunkKey;
 import io.epochstore.core.maintenance.MaintenanceHost;
 import io.epochstore.runtime.Futures;
@@ -92,7 +91,7 @@ record EpochMaintenanceHost(
     }
 
     @Override
-    public void stopEpoch(FencedException cause) {
+    public void stopEpoch(Throwable cause) {
         context.failureHandler().accept(cause);
     }
 }

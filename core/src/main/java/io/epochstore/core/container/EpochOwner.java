@@ -2,6 +2,7 @@ package io.epochstore.core.container;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.checkpoint.Checkpointer;
@@ -12,9 +13,11 @@ import io.epochstore.core.command.CommandProcessor;
 import io.epochstore.core.command.NameVersions;
 import io.epochstore.core.commit.CommitClock;
 import io.epochstore.core.commit.CommitListener;
+import io.epochstore.core.commit.CommitSettings;
 import io.epochstore.core.commit.GroupCommit;
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.epoch.OwnershipConfirmer;
+import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.query.SegmentQueries;
 import io.epochstore.core.read.ReadAheadThrottle;
 import io.epochstore.core.read.SegmentReaders;
@@ -24,7 +27,9 @@ import io.epochstore.core.segment.MemoryAccount;
 import io.epochstore.core.tail.TailRegistry;
 import io.epochstore.core.takeover.RecoveredState;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Futures;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,12 +37,16 @@ import java.util.function.Function;
 
 /** Connects the parts that serve one claimed epoch. Confined to the container's executor, except where stated. */
 final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
+    /** The part of the live log that may fill while damage blocks checkpoints. The rest is for accepted commands. */
+    private static final double MAX_BLOCKED_LOG_FRACTION = 0.875;
+
     private final EpochContext context;
     private final UUID attemptId;
     private final AppendMemory appendMemory;
     private final ReadAheadThrottle readAheadThrottle;
     private final LoadCounters load;
     private final int journalRecordsPerEpoch;
+    private final CommitSettings commitSettings;
     private final CommittedState state;
     private final GroupCommit log;
     private final CommandProcessor commands;
@@ -64,6 +73,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         appendMemory = node.appendMemory();
         readAheadThrottle = node.reads().throttle();
         journalRecordsPerEpoch = config.journalRecordsPerEpoch();
+        commitSettings = config.commit();
         state = new CommittedState(context, account, scope.openTables(recovered.journal()), recovered.liveLog());
         var confirmer = new OwnershipConfirmer(context);
         var readers = new SegmentReaders(context, state, node.reads(), load.readBytes());
@@ -102,7 +112,20 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     }
 
     void submitCommand(Command<?> command) {
-        commands.submitCommand(command);
+        Optional<CorruptObjectException> damage =
+                needsPublication() ? publisher.findBlockingDamage() : Optional.empty();
+        if (damage.isPresent()) {
+            command.fail(context.damage().toMutationError(damage.get()));
+        } else {
+            commands.submitCommand(command);
+        }
+    }
+
+    /** Returns whether further commands would soon wait for a publication, and hold the node's memory meanwhile. */
+    private boolean needsPublication() {
+        return checkpointer.isSaturated()
+                || state.getSnapshot().log().size() > MAX_BLOCKED_LOG_FRACTION * commitSettings.maxLiveLogChunks()
+                || state.getLogBytes() > MAX_BLOCKED_LOG_FRACTION * commitSettings.maxLiveLogBytes();
     }
 
     <T> CompletableFuture<T> startQuery(Function<SegmentQueries, T> query) {
@@ -112,15 +135,27 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     CompletableFuture<Void> startMaintenance(Consumer<BackgroundWork> action) {
         return context.translateFailures(context.getScheduler().forkAction("admin", () -> {
             try {
-                action.accept(background);
-            } catch (ObjectStoreException failure) {
-                // Deletions and listings are not needed to serve, so their failure must not stop the epoch.
+                awaitUnlessBlocked(context.getScheduler().forkAction("admin", () -> action.accept(background)));
+            } catch (ObjectStoreException | CorruptObjectException failure) {
+                if (failure instanceof CorruptObjectException damage && !damage.isRefused()) {
+                    throw damage;
+                }
                 throw new ContainerException(
                         ErrorCode.OVERLOADED, "the store refused a maintenance request: " + failure.getMessage());
             }
             // A fenced owner finds nothing to do, which says nothing about its successor's backlog.
             context.throwIfSuperseded();
         }));
+    }
+
+    private void awaitUnlessBlocked(CompletableFuture<Void> maintenance) {
+        while (!context.getScheduler().awaitCompletion(maintenance, EpochContext.DAMAGE_POLL_INTERVAL)) {
+            Optional<CorruptObjectException> damage = publisher.findBlockingDamage();
+            if (damage.isPresent()) {
+                throw damage.get();
+            }
+        }
+        Futures.getCompleted(maintenance);
     }
 
     TailRegistry getTails() {
@@ -140,6 +175,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     /** Thread-safe. */
     boolean isCommitPending() {
         return log.isCommitPending();
+    }
+
+    /** Thread-safe. */
+    Damage getDamage() {
+        return context.damage().getDamage();
     }
 
     /** Returns the backlog from memory. Thread-safe. */

@@ -3,7 +3,9 @@ package io.epochstore.core.container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.epoch.DamageRegistry;
 import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.BackoffRereader;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.Rereader;
 import io.epochstore.core.metadata.Counter;
@@ -34,6 +36,7 @@ final class EpochScope {
     private final TaskScope tasks;
     private final Environment environment;
     private final ScopedObjectStore requests;
+    private final DamageRegistry damage;
     private final ContainerStore store;
     private final TableStore tableStore;
     private final Takeover takeover;
@@ -46,14 +49,18 @@ final class EpochScope {
         tasks = new TaskScope(node.environment().scheduler());
         environment = node.environment().withScheduler(tasks);
         requests = new ScopedObjectStore(node.store(), tasks, node.deletionPacer());
+        damage = new DamageRegistry(containerId, environment.clock());
+        var objects = new RetryingObjectStore(requests, environment, RetryPolicy.UNLIMITED);
         store = new ContainerStore(
-                new RetryingObjectStore(requests, environment, RetryPolicy.UNLIMITED),
+                new OwnerObjectStore(objects),
                 node.clusterId(),
                 containerId,
-                Rereader.withBackoff(environment));
+                new BackoffRereader(environment, damage::containsObject, damage::addFailure));
+        var takeoverStore =
+                new ContainerStore(objects, node.clusterId(), containerId, Rereader.withBackoff(environment));
         tableStore =
                 new TableStore(store, tasks, node.blockCache(), node.config().table());
-        takeover = new Takeover(store, environment);
+        takeover = new Takeover(takeoverStore, environment);
     }
 
     Environment getEnvironment() {
@@ -67,6 +74,10 @@ final class EpochScope {
     /** Returns the attempt id of the successful {@link #claim}. */
     UUID getAttemptId() {
         return takeover.getAttemptId();
+    }
+
+    DamageRegistry getDamage() {
+        return damage;
     }
 
     TableStore getTableStore() {

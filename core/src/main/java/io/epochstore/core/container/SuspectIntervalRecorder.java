@@ -31,8 +31,7 @@ final class SuspectIntervalRecorder {
         this.context = context;
         this.host = host;
         this.clock = clock;
-        this.loop = new MaintenanceLoop(
-                "suspect-interval", new MaintenanceContext(host, context.store(), context.environment()));
+        this.loop = new MaintenanceLoop("suspect-interval", new MaintenanceContext(host, context));
     }
 
     void start() {

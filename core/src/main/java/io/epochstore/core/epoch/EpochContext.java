@@ -4,18 +4,20 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.core.layout.EpochKey;
 import io.epochstore.core.layout.FencedException;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
 import io.netty.buffer.ByteBufAllocator;
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What all parts of one served epoch share. Thread-safe.
@@ -29,10 +31,16 @@ public record EpochContext(
         Environment environment,
         Scheduler uncancellableScheduler,
         ContainerStore store,
+        DamageRegistry damage,
         long epoch,
         SerialExecutor executor,
         ByteBufAllocator allocator,
         Consumer<Throwable> failureHandler) {
+    /** How often work that waits for a damaged object looks at {@link #damage}. */
+    public static final Duration DAMAGE_POLL_INTERVAL = Duration.ofMillis(500);
+
+    private static final Logger LOG = LoggerFactory.getLogger(EpochContext.class);
+
     public Scheduler getScheduler() {
         return environment.scheduler();
     }
@@ -52,11 +60,14 @@ public record EpochContext(
         Futures.addCallback(future, result -> executor.execute(() -> onResult.accept(result)), failureHandler);
     }
 
-    /** Blocks for one GET, and throws {@link FencedException} if the next epoch exists. */
+    /** Blocks until a GET gets an answer, and throws {@link FencedException} if the next epoch exists. */
     public void throwIfSuperseded() {
-        if (store.isSuperseded(epoch)) {
-            throw new FencedException(new EpochKey(store.containerId(), epoch + 1), "a later epoch exists");
-        }
+        retryUntilReadable(
+                () -> {
+                    store.throwIfSuperseded(epoch);
+                    return epoch;
+                },
+                _ -> {});
     }
 
     /**
@@ -64,32 +75,30 @@ public record EpochContext(
      * collected. An object that the latest version still needs was collected by a successor, or else is lost.
      */
     public <V, T> T readLatest(Supplier<V> latestVersion, Function<V, T> query) {
-        String previousMissingKey = "";
-        while (true) {
-            try {
-                return query.apply(latestVersion.get());
-            } catch (CorruptObjectException failure) {
-                if (!failure.isMissing()) {
-                    throw failure;
-                }
-                if (failure.getKey().equals(previousMissingKey)) {
-                    throwIfSuperseded();
-                    throw failure;
-                }
-                previousMissingKey = failure.getKey();
-            }
-        }
+        return rereadOnFailure(() -> query.apply(latestVersion.get()));
     }
 
-    /** Runs the blocking {@code task}, whose inputs only a successor can collect, and reports that case as fencing. */
-    public <T> T runWithPinnedInputs(Supplier<T> task) {
-        try {
-            return task.get();
-        } catch (CorruptObjectException failure) {
-            if (failure.isMissing()) {
-                throwIfSuperseded();
+    /** See {@link ContainerStore#rereadAsOwner}. A failure is recorded in {@link #damage}. */
+    public <T> T rereadOnFailure(Supplier<T> read) {
+        return store.rereadAsOwner(epoch, read);
+    }
+
+    /**
+     * Repeats the blocking {@code read} until it succeeds, for work without which the epoch cannot continue. Ending the epoch
+     * would not help, since the next one needs the same object.
+     *
+     * @param onBlocked receives each failure whose object is then awaited
+     */
+    public <T> T retryUntilReadable(Supplier<T> read, Consumer<CorruptObjectException> onBlocked) {
+        while (true) {
+            try {
+                return rereadOnFailure(read);
+            } catch (CorruptObjectException failure) {
+                onBlocked.accept(failure);
+                do {
+                    getScheduler().sleep(DAMAGE_POLL_INTERVAL);
+                } while (damage.containsObject(failure.getKey()));
             }
-            throw failure;
         }
     }
 
@@ -101,16 +110,21 @@ public record EpochContext(
         return translated;
     }
 
-    /** Returns the error for a query that failed with {@code cause}, and stops the epoch if the cause is fatal. */
+    /** Returns the error for a query that failed with {@code cause}, which stops the epoch only if it proves fencing. */
     public ContainerException translateFailure(Throwable cause) {
         if (cause instanceof ContainerException rejection) {
             return rejection;
         }
-        if (cause instanceof CorruptObjectException) {
-            return new ContainerException(ErrorCode.DATA_CORRUPTED, String.valueOf(cause.getMessage()));
+        if (cause instanceof CorruptObjectException failure) {
+            return DamageRegistry.toQueryError(failure);
         }
-        if (!(cause instanceof CancellationException)) {
+        if (cause instanceof FencedException) {
             failureHandler.accept(cause);
+        } else if (!(cause instanceof CancellationException)) {
+            // A query reads only immutable snapshots, so it cannot have left the epoch's state inconsistent.
+            LOG.error("A request to container {} failed", store.containerId(), cause);
+            return new ContainerException(
+                    cause instanceof OutOfMemoryError ? ErrorCode.OVERLOADED : ErrorCode.INTERNAL, cause.toString());
         }
         return new ContainerException(
                 ErrorCode.NOT_OWNER,

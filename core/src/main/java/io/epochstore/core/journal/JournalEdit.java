@@ -34,7 +34,7 @@ public sealed interface JournalEdit {
      */
     record AdvanceLog(long epoch, long offset, long sizeBytes) implements JournalEdit {}
 
-    /** Drops the marks of {@code count} consecutive keys whose deletion the store confirmed. Ignores unmarked keys. */
+    /** Drops the marks of {@code count} consecutive keys whose deletion the store confirmed, or that an earlier edit of the same record marked although a damaged extent keeps them. Ignores unmarked keys. */
     record RemoveGarbage(ChunkKey firstKey, long count) implements JournalEdit {
         public RemoveGarbage {
             GarbageRange.checkRange(firstKey, count);

@@ -35,7 +35,10 @@ public record BackoffRereader(
                 Delays delays = delaysByKey.putIfAbsent(failure.getKey(), new Delays());
                 if (delays != null
                         && (isKnownDamaged.test(failure.getKey())
-                                || !delays.sleepWithin(failure.isMissing() ? missingTimeout : CORRUPT_TIMEOUT))) {
+                                || !delays.sleepWithin(
+                                        failure.isMissing() || failure.isRefused()
+                                                ? missingTimeout
+                                                : CORRUPT_TIMEOUT))) {
                     onConfirmed.accept(failure);
                     failure.markConfirmed();
                     throw failure;

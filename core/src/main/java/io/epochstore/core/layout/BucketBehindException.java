@@ -6,6 +6,6 @@ public final class BucketBehindException extends CorruptObjectException {
 
     /** Creates the exception; {@code evidence} says what the owner reported. */
     public BucketBehindException(ChunkKey key, String evidence) {
-        super(key.format(), evidence + ", so the bucket is behind or has lost an object", /* missing= */ true);
+        super(key.format(), evidence + ", so the bucket is behind or has lost an object", Condition.MISSING);
     }
 }

@@ -1,10 +1,16 @@
 package io.epochstore.core.layout;
 
+import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Clock;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -13,6 +19,9 @@ import java.util.function.Supplier;
  * @param objects retries each create and read until the outcome is definite
  */
 public record ContainerStore(ObjectStore objects, UUID clusterId, int containerId, Rereader rereader) {
+    /** The store has just confirmed the object, and a failure stops the epoch, so this outlasts a restart of the store. */
+    private static final Duration CREATED_OBJECT_TIMEOUT = Duration.ofMinutes(2);
+
     /** Creates a store with {@link Rereader#NONE}. */
     public ContainerStore(ObjectStore objects, UUID clusterId, int containerId) {
         this(objects, clusterId, containerId, Rereader.NONE);
@@ -39,12 +48,45 @@ public record ContainerStore(ObjectStore objects, UUID clusterId, int containerI
     }
 
     /**
-     * Returns the exception for an unexpectedly absent {@code key}: a {@link FencedException} if an epoch after {@code
-     * ownEpoch} exists and so may have collected it, or else a {@link CorruptObjectException}. Blocks for one GET.
+     * Like {@link #rereadOnFailure}, for the owner of {@code ownEpoch}.
+     *
+     * @throws FencedException if an object is absent, and a later epoch exists that may have collected it
      */
-    public RuntimeException diagnoseMissingObject(ChunkKey key, long ownEpoch, String detail) {
-        return isSuperseded(ownEpoch)
-                ? new FencedException(key, "the object is absent and epoch " + ownEpoch + " is superseded")
-                : CorruptObjectException.forMissingObject(key, detail);
+    public <T> T rereadAsOwner(long ownEpoch, Supplier<T> read) {
+        Set<String> missingKeys = new HashSet<>();
+        return rereadOnFailure(() -> {
+            try {
+                return read.get();
+            } catch (CorruptObjectException failure) {
+                // The first absence of a key usually means that this owner has collected it, which needs no probe.
+                if (failure.isMissing() && !missingKeys.add(failure.getKey())) {
+                    throwIfSuperseded(ownEpoch);
+                }
+                throw failure;
+            }
+        });
+    }
+
+    /**
+     * Passes {@code range} of {@code key}, which its owner's create found present, to {@code verifyContent}, and fails as
+     * {@link #rereadAsOwner} does. Blocks.
+     */
+    public void verifyExistingObject(ChunkKey key, ByteRange range, Consumer<byte[]> verifyContent) {
+        rereader.rereadOnFailure(CREATED_OBJECT_TIMEOUT, () -> {
+            Optional<byte[]> stored = objects.readBytes(key.format(), range);
+            if (stored.isEmpty()) {
+                throwIfSuperseded(key.epoch());
+                throw CorruptObjectException.forMissingObject(key, "a create found it present");
+            }
+            verifyContent.accept(stored.get());
+            return stored;
+        });
+    }
+
+    /** Blocks for one GET, and throws {@link FencedException} if the epoch after {@code epoch} exists. */
+    public void throwIfSuperseded(long epoch) {
+        if (isSuperseded(epoch)) {
+            throw new FencedException(new EpochKey(containerId, epoch + 1), "a later epoch exists");
+        }
     }
 }

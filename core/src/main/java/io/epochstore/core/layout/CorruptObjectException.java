@@ -1,27 +1,37 @@
 package io.epochstore.core.layout;
 
-/** A stored object is damaged, or is absent although committed state references it. */
-public sealed class CorruptObjectException extends RuntimeException permits BucketBehindException {
+import io.epochstore.objectstore.ObjectStoreException;
+import java.util.Locale;
+
+/** A stored object is damaged or unreadable, or is absent although committed state references it. */
+public sealed class CorruptObjectException extends RuntimeException
+        permits BucketBehindException, UnreadableRangeException {
     private static final long serialVersionUID = 1;
 
     private final String key;
     private final String detail;
-    private final boolean missing;
+    private final Condition condition;
     private volatile boolean confirmed;
 
+    enum Condition {
+        CORRUPT,
+        MISSING,
+        UNREADABLE
+    }
+
     public CorruptObjectException(String key, String detail) {
-        this(key, detail, false);
+        this(key, detail, Condition.CORRUPT);
     }
 
     public CorruptObjectException(ChunkKey key, String detail) {
-        this(key.format(), detail, false);
+        this(key.format(), detail);
     }
 
-    CorruptObjectException(String key, String detail, boolean missing) {
-        super("object " + key + " is " + (missing ? "missing" : "corrupt") + ": " + detail);
+    CorruptObjectException(String key, String detail, Condition condition) {
+        super("object " + key + " is " + condition.name().toLowerCase(Locale.ROOT) + ": " + detail);
         this.key = key;
         this.detail = detail;
-        this.missing = missing;
+        this.condition = condition;
     }
 
     /** Returns the exception for an absent object; {@code detail} says why it must exist. */
@@ -31,7 +41,12 @@ public sealed class CorruptObjectException extends RuntimeException permits Buck
 
     /** Like {@link #forMissingObject(ChunkKey, String)}, for an object that belongs to no container. */
     public static CorruptObjectException forMissingObject(String key, String detail) {
-        return new CorruptObjectException(key, detail, true);
+        return new CorruptObjectException(key, detail, Condition.MISSING);
+    }
+
+    /** Returns the exception for a GET that the store denies, because of a policy, an encryption key or a storage class. */
+    public static CorruptObjectException forRefusedRead(String key, ObjectStoreException refusal) {
+        return new CorruptObjectException(key, String.valueOf(refusal.getMessage()), Condition.UNREADABLE);
     }
 
     public String getKey() {
@@ -44,7 +59,16 @@ public sealed class CorruptObjectException extends RuntimeException permits Buck
     }
 
     public boolean isMissing() {
-        return missing;
+        return condition == Condition.MISSING;
+    }
+
+    /** Returns whether the store refused the read, so that the object itself may be intact. */
+    public boolean isRefused() {
+        return condition == Condition.UNREADABLE;
+    }
+
+    Condition getCondition() {
+        return condition;
     }
 
     /** Returns whether a {@link Rereader} has already repeated the read. */

@@ -39,15 +39,14 @@ public final class SlotWriter {
         byte[] prefix = ByteBufUtil.getBytes(content, content.readerIndex(), Envelope.PREFIX_BYTES);
         byte[] expected =
                 ByteBufUtil.getBytes(content, content.readerIndex(), Envelope.readLength(key.format(), prefix));
-        byte[] stored = store.objects()
-                .readBytes(key.format(), ByteRange.of(0, expected.length))
-                .orElseThrow(() -> store.diagnoseMissingObject(key, key.epoch(), "a create found it present"));
-        if (Arrays.equals(stored, expected)) {
-            return;
-        }
-        if (Envelope.isSeal(store.clusterId(), key, stored)) {
-            throw new FencedException(key, "the slot is sealed");
-        }
-        throw new CorruptObjectException(key, "it holds neither a seal nor its owner's content");
+        store.verifyExistingObject(key, ByteRange.of(0, expected.length), stored -> {
+            if (Arrays.equals(stored, expected)) {
+                return;
+            }
+            if (Envelope.isSeal(store.clusterId(), key, stored)) {
+                throw new FencedException(key, "the slot is sealed");
+            }
+            throw new CorruptObjectException(key, "it holds neither a seal nor its owner's content");
+        });
     }
 }

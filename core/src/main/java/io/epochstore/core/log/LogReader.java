@@ -9,6 +9,7 @@ import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Envelope;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.Slot;
+import io.epochstore.core.layout.UnreadableRangeException;
 import io.epochstore.core.log.LogOperation.AppendData;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectContent;
@@ -115,10 +116,11 @@ public final class LogReader {
                 if (index >= 0
                         && index < bytes.readableBytes()
                         && Checksums.computeCrc32c(bytes, index, append.length()) != append.crc32c()) {
-                    throw new CorruptObjectException(
-                            key,
-                            "CRC32C mismatch in the append at offset %d of segment %d"
-                                    .formatted(append.offset(), append.segmentId()));
+                    throw new UnreadableRangeException(
+                            new CorruptObjectException(key, "CRC32C mismatch in an append"),
+                            append.segmentId(),
+                            append.offset(),
+                            append.getEndOffset());
                 }
             }
         }

@@ -2,6 +2,8 @@ package io.epochstore.core.maintenance;
 
 import io.epochstore.core.checkpoint.Transaction;
 import io.epochstore.core.checkpoint.Urgency;
+import io.epochstore.core.epoch.DamageRegistry;
+import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
@@ -16,8 +18,13 @@ import java.util.function.Function;
  *
  * @param environment its scheduler is cancelled when the epoch ends
  */
-public record MaintenanceContext(MaintenanceHost host, ContainerStore store, Environment environment) {
+public record MaintenanceContext(
+        MaintenanceHost host, ContainerStore store, DamageRegistry damage, Environment environment) {
     private static final int MAX_CONCURRENT_LOOKUPS = 16;
+
+    public MaintenanceContext(MaintenanceHost host, EpochContext epoch) {
+        this(host, epoch.store(), epoch.damage(), epoch.environment());
+    }
 
     public Scheduler getScheduler() {
         return environment.scheduler();

@@ -5,7 +5,6 @@ import io.epochstore.core.checkpoint.DurableVersion;
 import io.epochstore.core.checkpoint.SegmentOffset;
 import io.epochstore.core.checkpoint.Transaction;
 import io.epochstore.core.checkpoint.Urgency;
-import io.epochstore.core.layout.FencedException;
 import io.epochstore.core.layout.SegmentChunkKey;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,8 +33,8 @@ public interface MaintenanceHost {
     List<SegmentChunkKey> acquireSegmentIntents(List<SegmentOffset> starts);
 
     /**
-     * Runs {@code body} once, and returns its result when its changes are durable. The body may block on table reads,
-     * but it delays checkpoints meanwhile.
+     * Runs {@code body}, and returns its result when its changes are durable. The body may block on table reads, but it
+     * delays checkpoints meanwhile. If a table is unreadable, its changes are discarded and it runs again.
      */
     <T> CompletableFuture<T> submit(Urgency urgency, Function<Transaction, T> body);
 
@@ -45,6 +44,6 @@ public interface MaintenanceHost {
     /** Blocks until everything committed before the call is in the tables. */
     void checkpointNow();
 
-    /** Stops the epoch, which {@code cause} proves superseded. */
-    void stopEpoch(FencedException cause);
+    /** Stops the epoch, which {@code cause} proves superseded or may have left inconsistent. */
+    void stopEpoch(Throwable cause);
 }

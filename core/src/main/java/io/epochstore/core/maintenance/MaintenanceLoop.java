@@ -98,14 +98,15 @@ public final class MaintenanceLoop {
             return delay;
         } catch (CancellationException cancellation) {
             throw cancellation;
-        } catch (FencedException fenced) {
-            context.host().stopEpoch(fenced);
+        } catch (FencedException | Error fatal) {
+            // After an Error, the job may have left intents pending, which only the next epoch resolves.
+            context.host().stopEpoch(fatal);
         } catch (ContainerException refusal) {
             LOGGER.debug("Container {}: {} was refused: {}", containerId, name, refusal.getMessage());
         } catch (ObjectStoreException failure) {
             LOGGER.warn("Container {}: {} will be retried: {}", containerId, name, failure.getMessage());
         } catch (CorruptObjectException corruption) {
-            LOGGER.error("Container {}: {} failed: {}", containerId, name, corruption.getMessage());
+            LOGGER.warn("Container {}: {} waits for a damaged object: {}", containerId, name, corruption.getMessage());
         } catch (RuntimeException defect) {
             // The scheduler reports what escapes a task. It must not be this task, which requests wait for.
             scheduler.start(name, () -> {

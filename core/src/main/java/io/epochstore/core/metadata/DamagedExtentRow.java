@@ -1,11 +1,6 @@
 package io.epochstore.core.metadata;
 
-import io.epochstore.core.api.Damage;
 import io.epochstore.core.layout.LogKey;
 
 /** The index entry of an {@link ExtentRow} that references a log chunk. */
-public record DamagedExtentRow(LogKey chunk, long segmentId, long startOffset, int length) {
-    public Damage.DamagedRange toRange() {
-        return new Damage.DamagedRange(segmentId, startOffset, startOffset + length, chunk.format());
-    }
-}
+public record DamagedExtentRow(LogKey chunk, long segmentId, long startOffset, int length) {}

@@ -2,7 +2,6 @@ package io.epochstore.core.read;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstore.core.chunk.ChunkExtent;
 import io.epochstore.core.chunk.ChunkReader;
 import io.epochstore.core.metadata.ExtentRow;
 import io.epochstore.core.metadata.MetadataView;
@@ -10,14 +9,14 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
-/** Maps checkpointed ranges of a segment to fragments of pack and segment chunks. Thread-safe. */
+/** Maps checkpointed ranges of a segment to fragments . Thread-safe. */
 final class ExtentResolver {
     private static final int MAX_FRAGMENTS = 128;
 
-    private final ChunkReader chunkReader;
+    private final ExtentReader reader;
 
-    ExtentResolver(ChunkReader chunkReader) {
-        this.chunkReader = chunkReader;
+    ExtentResolver(ExtentReader reader) {
+        this.reader = reader;
     }
 
     /**
@@ -31,14 +30,14 @@ final class ExtentResolver {
         long nextOffset = offset;
         while (nextOffset < endOffset && fragments.size() < MAX_FRAGMENTS) {
             checkState(extents.hasNext(), "segment %s has no extent at or after offset %s", segmentId, nextOffset);
-            ChunkExtent extent = extents.next().getLocation();
+            ExtentRow extent = extents.next();
             checkState(
                     extent.startOffset() <= nextOffset, "there is a gap between offset %s and %s", nextOffset, extent);
             fragments.add(new Fragment(
                     extent.startOffset(),
                     extent.length(),
-                    Math.min(extent.length(), ChunkReader.MAX_SKIPPED_BYTES),
-                    (start, length) -> chunkReader.readRange(extent, start, length)));
+                    extent.isInLog() ? extent.length() : Math.min(extent.length(), ChunkReader.MAX_SKIPPED_BYTES),
+                    (start, length) -> reader.readRange(extent, start, length)));
             nextOffset = extent.getEndOffset();
         }
         return fragments;

@@ -68,24 +68,19 @@ final class ReadAheadQueue {
 
     /** Returns the next bytes, which the caller releases, or empty at the end of the range. */
     Optional<ByteBuf> takeNext() {
-        String lastMissingKey = null;
-        while (returnedOffset < endOffset) {
+        return returnedOffset < endOffset ? Optional.of(source.rereadOnFailure(this::readHead)) : Optional.empty();
+    }
+
+    private ByteBuf readHead() {
+        try {
             fillWindow();
-            try {
-                return Optional.of(takeHead());
-            } catch (CorruptObjectException failure) {
-                if (!failure.isMissing()) {
-                    throw failure;
-                }
-                // A chunk is deleted only after its bytes have moved or expired, so each retry names another object.
-                if (failure.getKey().equals(lastMissingKey)) {
-                    throw source.diagnoseMissingObject(failure);
-                }
-                lastMissingKey = failure.getKey();
-                discardReadAhead();
-            }
+            return takeHead();
+        } catch (CorruptObjectException failure) {
+            // The bytes may have moved, so the next attempt resolves them again.
+            discardReadAhead();
+            windowBytes = Math.max(windowBytes / 2, settings.requestSizeBytes());
+            throw failure;
         }
-        return Optional.empty();
     }
 
     /** Releases everything that was not returned, as soon as its request completes. Does not block. */

@@ -1,8 +1,9 @@
 package io.epochstore.core.read;
 
 import io.epochstore.core.api.ContainerException;
-import io.epochstore.core.layout.CorruptObjectException;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Locates segment bytes in the newest committed state of a container. Thread-safe; methods block. */
 interface ReadSource {
@@ -14,9 +15,6 @@ interface ReadSource {
      */
     List<Fragment> resolveFragments(long segmentId, long offset, long endOffset);
 
-    /**
-     * Returns the error for an object that is missing although the newest state references it: either this owner is
-     * fenced and a successor has collected the object, or {@code failure} is real.
-     */
-    RuntimeException diagnoseMissingObject(CorruptObjectException failure);
+    /** Repeats {@code read}, which resolves its fragments anew each time, as {@link io.epochstore.core.layout.Rereader} describes. */
+    ByteBuf rereadOnFailure(Supplier<ByteBuf> read);
 }

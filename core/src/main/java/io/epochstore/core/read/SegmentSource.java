@@ -1,8 +1,8 @@
 package io.epochstore.core.read;
 
-import io.epochstore.core.chunk.ChunkReader;
 import io.epochstore.core.epoch.EpochContext;
 import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.UnreadableRangeException;
 import io.epochstore.core.log.LogChunk;
 import io.epochstore.core.log.LogReader;
 import io.epochstore.core.log.SegmentOperations;
@@ -12,6 +12,7 @@ import io.epochstore.core.segment.Rejections;
 import io.epochstore.core.segment.Snapshot;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Locates committed segment bytes in chunks, in memory or in an inherited log. Thread-safe. */
 final class SegmentSource implements ReadSource {
@@ -23,7 +24,7 @@ final class SegmentSource implements ReadSource {
     SegmentSource(EpochContext context, CommittedState state) {
         this.context = context;
         this.state = state;
-        this.extentResolver = new ExtentResolver(new ChunkReader(context.store(), context.getScheduler()));
+        this.extentResolver = new ExtentResolver(new ExtentReader(context.store(), context.getScheduler()));
         this.logReader = new LogReader(context.store());
     }
 
@@ -46,9 +47,8 @@ final class SegmentSource implements ReadSource {
     }
 
     @Override
-    public RuntimeException diagnoseMissingObject(CorruptObjectException failure) {
-        context.throwIfSuperseded();
-        return failure;
+    public ByteBuf rereadOnFailure(Supplier<ByteBuf> read) {
+        return context.rereadOnFailure(read);
     }
 
     private Fragment toFragment(Snapshot.Section section) {
@@ -69,8 +69,13 @@ final class SegmentSource implements ReadSource {
                         .writeBytes(content.bytes(), operations.getPosition(offset), length);
             }
         }
-        return logReader
-                .readPayload(chunk.getHeader(), operations, offset, length)
-                .orElseThrow(chunk::newMissingException);
+        try {
+            return logReader
+                    .readPayload(chunk.getHeader(), operations, offset, length)
+                    .orElseThrow(chunk::newMissingException);
+        } catch (CorruptObjectException failure) {
+            throw UnreadableRangeException.withDefaultRange(
+                    failure, operations.segmentId(), operations.startOffset(), operations.getEndOffset());
+        }
     }
 }

@@ -10,6 +10,7 @@ import io.epochstore.runtime.Scheduler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Loads the indexes and blocks of one container through the cache. Thread-safe.
@@ -77,7 +78,8 @@ final class BlockLoader {
             TableChunkDescriptor chunk, BlockIndex index, int firstNumber, int blockCount, CacheMode mode) {
         int startOffset = index.getEntry(firstNumber).offset();
         int endOffset = index.getEntry(firstNumber + blockCount - 1).getEndOffset();
-        List<Block> blocks = index.extractBlocks(firstNumber, blockCount, readRange(chunk, startOffset, endOffset));
+        List<Block> blocks =
+                readRange(chunk, startOffset, endOffset, bytes -> index.extractBlocks(firstNumber, blockCount, bytes));
         if (mode == CacheMode.FILL) {
             cache.putBlocks(chunk.key(), firstNumber, blocks);
         }
@@ -86,7 +88,11 @@ final class BlockLoader {
 
     private BlockIndex readIndex(TableChunkDescriptor chunk) {
         boolean readWhole = chunk.sizeBytes() <= smallChunkBytes;
-        byte[] bytes = readRange(chunk, readWhole ? 0 : chunk.sizeBytes() - chunk.indexSizeBytes(), chunk.sizeBytes());
+        int startOffset = readWhole ? 0 : chunk.sizeBytes() - chunk.indexSizeBytes();
+        return readRange(chunk, startOffset, chunk.sizeBytes(), bytes -> cacheIndex(chunk, bytes, readWhole));
+    }
+
+    private BlockIndex cacheIndex(TableChunkDescriptor chunk, byte[] bytes, boolean readWhole) {
         byte[] footer = Arrays.copyOfRange(bytes, bytes.length - chunk.indexSizeBytes(), bytes.length);
         BlockIndex index = BlockIndex.decode(chunk, Envelope.decode(store.clusterId(), chunk.key(), footer));
         if (readWhole) {
@@ -96,12 +102,17 @@ final class BlockLoader {
         return index;
     }
 
-    private byte[] readRange(TableChunkDescriptor chunk, int startOffset, int endOffset) {
+    /** Only the caller can tell a collected chunk from a lost one, so an absent chunk is not read again here. */
+    private <T> T readRange(TableChunkDescriptor chunk, int startOffset, int endOffset, Function<byte[], T> decode) {
         int length = endOffset - startOffset;
-        byte[] bytes = store.objects()
-                .readBytes(chunk.key().format(), ByteRange.of(startOffset, length))
+        return store.rereadOnFailure(() -> store.objects()
+                        .readBytes(chunk.key().format(), ByteRange.of(startOffset, length))
+                        .map(bytes -> decode.apply(checkLength(chunk, startOffset, length, bytes))))
                 .orElseThrow(() ->
                         CorruptObjectException.forMissingObject(chunk.key(), "the journal lists this table chunk"));
+    }
+
+    private static byte[] checkLength(TableChunkDescriptor chunk, int startOffset, int length, byte[] bytes) {
         if (bytes.length != length) {
             throw new CorruptObjectException(
                     chunk.key(),

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Leveled merging: the level that most exceeds its capacity moves one chunk into the next level.
@@ -27,12 +27,13 @@ final class MergePolicy {
         return computeUtilization(chunks, 0) >= LEVEL0_LIMIT_FACTOR;
     }
 
-    Optional<MergePlan> planMerge(List<TableChunkDescriptor> chunks) {
+    /** Returns a merge for each level that exceeds its capacity, the most urgent first. */
+    Stream<MergePlan> planMerges(List<TableChunkDescriptor> chunks) {
         return chunks.stream()
                 .map(TableChunkDescriptor::level)
                 .distinct()
                 .filter(level -> computeUtilization(chunks, level) >= 1)
-                .max(Comparator.comparingDouble(level -> computeUtilization(chunks, level)))
+                .sorted(Comparator.comparingDouble(level -> -computeUtilization(chunks, level)))
                 .map(level -> planLevelMerge(chunks, level));
     }
 

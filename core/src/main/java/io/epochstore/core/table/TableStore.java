@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -59,7 +60,15 @@ public final class TableStore {
 
     /** Returns the most urgent merge of {@code chunks}, or empty if every level is within its capacity. */
     public Optional<MergePlan> planMerge(List<TableChunkDescriptor> chunks) {
-        return mergePolicy.planMerge(chunks);
+        return planMerge(chunks, _ -> false);
+    }
+
+    /** Returns the most urgent merge that has no damaged input. */
+    public Optional<MergePlan> planMerge(List<TableChunkDescriptor> chunks, Predicate<TableKey> isDamaged) {
+        return mergePolicy
+                .planMerges(chunks)
+                .filter(plan -> plan.getInputKeys().stream().noneMatch(isDamaged))
+                .findFirst();
     }
 
     /** Returns whether flushes must wait for a merge, to bound the journal's size and the cost of a lookup. */
@@ -154,12 +163,11 @@ public final class TableStore {
     private TableChunkDescriptor uploadChunk(EncodedChunk chunk) {
         TableKey key = chunk.descriptor().key();
         if (store.createObject(key, chunk.bytes()) == CreateResult.ALREADY_EXISTS) {
-            byte[] stored = store.objects()
-                    .readBytes(key.format(), ByteRange.all())
-                    .orElseThrow(() -> store.diagnoseMissingObject(key, key.epoch(), "a create found that it exists"));
-            if (!Arrays.equals(stored, chunk.bytes())) {
-                throw new CorruptObjectException(key, "it exists with content that this owner did not write");
-            }
+            store.verifyExistingObject(key, ByteRange.all(), stored -> {
+                if (!Arrays.equals(stored, chunk.bytes())) {
+                    throw new CorruptObjectException(key, "it exists with content that this owner did not write");
+                }
+            });
         }
         BlockIndex index = chunk.index();
         cache.putIndex(key, index);

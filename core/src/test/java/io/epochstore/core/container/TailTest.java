@@ -8,6 +8,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TailEvent;
 import io.epochstore.core.api.TailListener;
 import io.epochstore.core.api.TailSession;
+import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.checkpoint.CheckpointSettings;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.simulator.StoreFault;
@@ -18,8 +19,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -140,6 +143,34 @@ class TailTest {
 
             assertThat(listener.textById).containsEntry(1L, "part1part2");
             assertThat(packRead.get()).isEqualTo(expectsNewRead);
+        });
+    }
+
+    @Test
+    void fullRequestQueueDropsNoUpdateOfASubscription() {
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, "one"));
+            Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+            var listener = new RecordingListener();
+            TailSession session = second.openTailSession(listener);
+            session.subscribe(1, writer.segmentId(), 0);
+            session.setLimit(1, 0);
+            session.subscribe(2, writer.segmentId(), 0);
+            List<CompletableFuture<Long>> appends = Stream.generate(
+                            () -> cluster.startAppend(second, writer.newAppend(9, "gap")))
+                    .limit(65_536)
+                    .toList();
+            assertThat(cluster.assertFailure(ErrorCode.OVERLOADED, appends.getLast()))
+                    .hasMessageContaining("already wait");
+
+            session.setLimit(1, 100);
+            session.unsubscribe(2);
+            cluster.await(second.open(TakeoverHint.NONE));
+            cluster.sleepMillis(1000);
+
+            assertThat(listener.textById).isEqualTo(Map.of(1L, "one"));
         });
     }
 

@@ -3,14 +3,15 @@ package io.epochstore.core.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.MemoryBudget;
-import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.Simulation;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,8 +71,8 @@ class ReadAheadBenchmark {
         }
 
         @Override
-        public RuntimeException diagnoseMissingObject(CorruptObjectException failure) {
-            return failure;
+        public ByteBuf rereadOnFailure(Supplier<ByteBuf> read) {
+            return read.get();
         }
 
         private double sampleLatencyMillis() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.PackKey;
+import io.epochstore.core.layout.Rereader;
 import io.epochstore.runtime.Environment;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.TrackingAllocator;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -50,8 +52,8 @@ class SegmentReaderTest {
         }
 
         @Override
-        public RuntimeException diagnoseMissingObject(CorruptObjectException failure) {
-            return new IllegalStateException("diagnosed " + failure.getKey());
+        public ByteBuf rereadOnFailure(Supplier<ByteBuf> read) {
+            return Rereader.withBackoff(environment).rereadOnFailure(read);
         }
 
         private ByteBuf readRange(PackKey key, long offset, int length) {
@@ -121,7 +123,7 @@ class SegmentReaderTest {
         runScenario(
                 1,
                 source -> assertThatThrownBy(() -> source.readAll(5000, () -> source.dataLost = true))
-                        .hasMessage("diagnosed c0/E1/pack/O0"));
+                        .hasMessage("object c0/E1/pack/O0 is missing: collected"));
     }
 
     @Test

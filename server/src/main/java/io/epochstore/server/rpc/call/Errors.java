@@ -56,6 +56,7 @@ public final class Errors {
             case VERSION_MISMATCH -> ErrorReason.VERSION_MISMATCH;
             case ACCESS_DENIED -> ErrorReason.ACCESS_DENIED;
             case OVERLOADED -> ErrorReason.OVERLOADED;
+            case INTERNAL -> ErrorReason.INTERNAL;
             case UNAVAILABLE -> ErrorReason.CONTAINER_UNAVAILABLE;
             case NOT_OWNER -> ErrorReason.NOT_OWNER;
             case OUTCOME_UNKNOWN -> ErrorReason.OUTCOME_UNKNOWN;

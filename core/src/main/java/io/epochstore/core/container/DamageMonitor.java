@@ -1,0 +1,122 @@
+package io.epochstore.core.container;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.core.api.Damage;
+import io.epochstore.core.epoch.DamageRegistry;
+import io.epochstore.core.journal.JournalState;
+import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.EpochKey;
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.layout.TableKey;
+import io.epochstore.core.maintenance.MaintenanceContext;
+import io.epochstore.core.maintenance.MaintenanceLoop;
+import io.epochstore.core.read.ExtentReader;
+import io.epochstore.core.table.TableChunkDecoder;
+import io.epochstore.core.takeover.EpochRecord;
+import io.epochstore.objectstore.ByteRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** Reads the objects of the {@link DamageRegistry} again, and removes those that are readable or no longer referenced. */
+final class DamageMonitor {
+    private static final Duration INTERVAL = Duration.ofSeconds(2);
+
+    /** Bounds the GETs that lasting damage costs in each interval. */
+    private static final int MAX_FAILED_OBJECTS_PER_PASS = 4;
+
+    private final MaintenanceContext context;
+    private final ContainerStore store;
+    private final DamageRegistry damage;
+    private final ExtentReader extents;
+
+    DamageMonitor(MaintenanceContext context) {
+        this.context = context;
+        store = context.store();
+        damage = context.damage();
+        extents = new ExtentReader(store, context.getScheduler());
+    }
+
+    void start() {
+        new MaintenanceLoop("damage-monitor", context).start(this::runPass);
+    }
+
+    private Duration runPass() {
+        context.getScheduler().await(damage.whenDamaged());
+        // An idle owner has no other way to notice that a repair has claimed the next epoch.
+        tryRead(() -> store.throwIfSuperseded(getJournal().epoch()));
+        List<Damage.DamagedObject> objects = new ArrayList<>(damage.getDamage().objects());
+        Collections.shuffle(objects, context.environment().random());
+        objects.sort(Comparator.comparing(object -> !object.metadata()));
+        int failedCount = 0;
+        for (Damage.DamagedObject object : objects) {
+            if (ChunkKey.parse(object.key()).filter(this::isResolved).isPresent()) {
+                damage.removeObject(object.key());
+            } else if (++failedCount == MAX_FAILED_OBJECTS_PER_PASS) {
+                break;
+            }
+        }
+        return INTERVAL;
+    }
+
+    private boolean isResolved(ChunkKey key) {
+        JournalState journal = getJournal();
+        return switch (key) {
+            case TableKey table ->
+                journal.tables().stream().noneMatch(live -> live.key().equals(table))
+                        || tryRead(() -> verifyTable(table));
+            case EpochKey epoch -> tryRead(() -> verifyEpochRecord(epoch, journal.epoch()));
+            // Its checkpoint decides which ranges remain damaged.
+            case LogKey chunk when journal.isLiveLog(chunk) -> false;
+            default -> tryRead(() -> damage.getRanges(key.format()).forEach(this::verifyAndRemoveRange));
+        };
+    }
+
+    private void verifyTable(TableKey key) {
+        byte[] bytes =
+                store.objects().readBytes(key.format(), ByteRange.all()).orElseThrow(() -> newMissingException(key));
+        TableChunkDecoder.decodeRows(store.clusterId(), key, bytes);
+    }
+
+    private void verifyEpochRecord(EpochKey key, long ownEpoch) {
+        if (EpochRecord.read(store, key.epoch()).isEmpty() && key.epoch() <= ownEpoch) {
+            throw newMissingException(key);
+        }
+    }
+
+    private void verifyAndRemoveRange(Damage.DamagedRange range) {
+        context.host()
+                .readDurable(version -> version.metadata().findExtent(range.segmentId(), range.startOffset()))
+                .filter(extent -> extent.chunk().format().equals(range.key()))
+                .ifPresent(extent -> {
+                    // A longer range failed as a whole, and a shortened object lacks at least its last byte.
+                    long lastOffset = Math.min(range.endOffset(), extent.getEndOffset()) - 1;
+                    long offset = extent.isInLog() ? range.startOffset() : lastOffset;
+                    extents.readRange(extent, offset, (int) (lastOffset + 1 - offset))
+                            .release();
+                });
+        damage.removeRange(range);
+    }
+
+    private JournalState getJournal() {
+        return context.host().getDurableVersion().journal();
+    }
+
+    private static CorruptObjectException newMissingException(ChunkKey key) {
+        return CorruptObjectException.forMissingObject(key, "it has not been restored");
+    }
+
+    @CanIgnoreReturnValue
+    private static boolean tryRead(Runnable read) {
+        try {
+            read.run();
+            return true;
+        } catch (CorruptObjectException _) {
+            return false;
+        }
+    }
+}

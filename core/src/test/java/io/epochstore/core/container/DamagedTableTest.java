@@ -1,0 +1,158 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.DamageAssertions.assertServesEpoch;
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.Damage;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.Termination;
+import io.epochstore.core.checkpoint.CheckpointSettings;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.simulator.StoreRequest.Operation;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Lasting damage to a table chunk, which an owner meets after its takeover. */
+class DamagedTableTest {
+    private static final int SEGMENT_COUNT = 200;
+
+    @Test
+    void missingTableChunkIsVisibleAndStableUntilItReturns() {
+        runScenario(cluster -> {
+            Writer writer = writeSegments(cluster, 1).getFirst();
+            String key = findTableKey(cluster);
+            byte[] intact = cluster.getObjects().remove(key);
+            List<String> packs = cluster.findKeys("/pack/");
+
+            Container container = cluster.openContainer("b");
+            cluster.sleepMillis(10_000);
+            assertThat(container.getStatus().damage().findMetadataObject().map(Damage.DamagedObject::key))
+                    .contains(key);
+            cluster.assertFailure(ErrorCode.DATA_CORRUPTED, container.getSegmentInfo(writer.segmentId()));
+            cluster.assertFailure(ErrorCode.UNAVAILABLE, cluster.startAppend(container, writer.newAppend(2, "b")));
+            cluster.assertFailure(ErrorCode.DATA_CORRUPTED, container.auditNow(0));
+            long createCount = cluster.store.getRequestCount(Operation.CREATE);
+            cluster.sleepMillis(600_000);
+            assertThat(cluster.store.getRequestCount(Operation.CREATE)).isEqualTo(createCount);
+            assertThat(cluster.findKeys("/pack/")).isNotEmpty().isEqualTo(packs);
+            cluster.assertFailure(ErrorCode.DATA_CORRUPTED, cluster.startAppend(container, writer.newAppend(2, "b")));
+
+            cluster.getObjects().put(key, intact);
+            assertThat(cluster.append(container, writer.newAppend(2, "b"))).isEqualTo(1);
+            cluster.sleepMillis(5000);
+            assertThat(container.getStatus().isDamaged()).isFalse();
+            assertThat(cluster.readAll(container, writer)).isEqualTo("ab");
+            assertServesEpoch(container, 2);
+        });
+    }
+
+    @Test
+    void idleDamagedOwnerNoticesALaterEpoch() {
+        runScenario(cluster -> {
+            writeSegments(cluster, 1);
+            cluster.getObjects().remove(findTableKey(cluster));
+            Container container = cluster.openContainer("b");
+            cluster.sleepMillis(60_000);
+
+            cluster.openContainer("repair");
+            cluster.sleepMillis(3000);
+            assertThat(container.getTermination())
+                    .isCompletedWithValueMatching(end -> end.reason() == Termination.Reason.FENCED);
+        });
+    }
+
+    @Test
+    void damagedBlockFailsOnlyTheAppendsThatNeedIt() {
+        runScenario(TestConfigs.WITHOUT_CACHES, 2, cluster -> {
+            List<Writer> writers = writeSegments(cluster, SEGMENT_COUNT);
+            corruptSegmentRow(cluster);
+            Container container = cluster.openContainer("b");
+
+            List<Outcome<Long>> outcomes = cluster.await(container.append(
+                    writers.stream().map(writer -> writer.newAppend(2, "b")).toList(), () -> {}));
+
+            assertThat(outcomes.get(100)).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+            assertThat(Collections.frequency(outcomes, new Outcome.Success<>(1L)))
+                    .isGreaterThan(SEGMENT_COUNT * 3 / 4);
+            assertThat(container.getStatus().isDamaged()).isTrue();
+            assertServesEpoch(container, 2);
+        });
+    }
+
+    @Test
+    void blockedMergeRefusesAppendsOnlyOnceCheckpointsHaveAccumulated() {
+        runScenario(TestConfigs.WITHOUT_CACHES, 2, cluster -> {
+            Writer writer = writeSegments(cluster, SEGMENT_COUNT).getFirst();
+            Map<String, byte[]> intactTables = corruptSegmentRow(cluster);
+            Container container = cluster.openContainer("b");
+
+            var sequence = new AtomicLong(1);
+            assertThatThrownBy(() -> {
+                        while (sequence.get() < 1000) {
+                            cluster.append(container, writer.newAppend(sequence.incrementAndGet(), "a"));
+                            cluster.sleepMillis(16_000);
+                        }
+                    })
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED)
+                    .hasMessageContaining("/table/");
+            assertThat(sequence).hasValueGreaterThan(CheckpointSettings.DEFAULT.maxConcurrency());
+            cluster.assertFailure(ErrorCode.DATA_CORRUPTED, container.checkpointNow());
+
+            cluster.getObjects().putAll(intactTables);
+            cluster.sleepMillis(30_000);
+            cluster.append(container, writer.newAppend(sequence.get(), "a"));
+            cluster.await(container.collectNow());
+            assertThat(cluster.readAll(container, writer)).isEqualTo("a".repeat(sequence.intValue()));
+            assertThat(cluster.runFsck().problems()).isEmpty();
+            assertServesEpoch(container, 2);
+        });
+    }
+
+    private static String findTableKey(TestCluster cluster) {
+        return cluster.findKeys("/table/").stream()
+                .filter(key -> Bytes.indexOf(cluster.getObjects().get(key), "truck-0".getBytes(UTF_8)) >= 0)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Corrupts the last occurrence of a name, which is in its segment row, and returns the intact chunks by key. */
+    @CanIgnoreReturnValue
+    private static Map<String, byte[]> corruptSegmentRow(TestCluster cluster) {
+        Map<String, byte[]> intactTables = new HashMap<>();
+        for (String key : cluster.findKeys("/table/")) {
+            byte[] bytes = cluster.getObjects().get(key);
+            int index = new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf("truck-100");
+            if (index >= 0) {
+                intactTables.put(key, bytes.clone());
+                bytes[index] ^= 1;
+            }
+        }
+        return intactTables;
+    }
+
+    /** Leaves segments with the content "a" in the tables of a stopped owner. */
+    @CanIgnoreReturnValue
+    private static List<Writer> writeSegments(TestCluster cluster, int segmentCount) {
+        Container container = cluster.openContainer("a");
+        List<Writer> writers = IntStream.range(0, segmentCount)
+                .mapToObj(index -> cluster.createSegment(container, "truck-" + index))
+                .toList();
+        cluster.appendToAll(container, writers, 1, "a");
+        cluster.await(container.checkpointNow());
+        cluster.await(container.handOff());
+        return writers;
+    }
+}
