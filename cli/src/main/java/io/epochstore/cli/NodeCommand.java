@@ -128,7 +128,7 @@ final class NodeCommand implements Callable<Integer> {
     private int maxStreamsPerConnection = ListenerLimits.DEFAULT.maxStreamsPerConnection();
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException {
         var settings = new SettingsLoader(command);
         settings.applySettings(configFile, System.getenv(), "EPOCHSTORE_NODE_");
         NodeConfig config = createConfig();
@@ -149,14 +149,19 @@ final class NodeCommand implements Callable<Integer> {
                     config, cluster, buckets.addHedging(stores.getBuckets(), environment), eventLoops, allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
-            while (!node.awaitAdmission(ADMISSION_WARNING_INTERVAL)) {
-                LoggerFactory.getLogger(NodeCommand.class)
-                        .warn(
-                                "Not in the cluster yet: ZooKeeper at {} is unreachable, or other nodes cannot reach this one",
-                                zookeeper);
-            }
-            Thread.currentThread().join();
-            return 0;
+            Thread.startVirtualThread(() -> warnUntilAdmitted(node));
+            RuntimeException failure = node.getFailure().join();
+            node.close();
+            throw failure;
+        }
+    }
+
+    private void warnUntilAdmitted(Node node) {
+        while (!node.awaitAdmission(ADMISSION_WARNING_INTERVAL)) {
+            LoggerFactory.getLogger(NodeCommand.class)
+                    .warn(
+                            "Not in the cluster yet: ZooKeeper at {} is unreachable, this node and the others cannot reach each other, or there is a store conflict",
+                            zookeeper);
         }
     }
 

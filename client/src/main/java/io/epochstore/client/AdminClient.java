@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.protocol.v1.AcceptRestoreRequest;
 import io.epochstore.protocol.v1.AdminResponse;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
 import io.epochstore.protocol.v1.DrainNodeRequest;
@@ -39,6 +40,10 @@ public final class AdminClient {
             UnaryMethod.ofMutation(AdminServiceGrpc.getSetRetentionPausedMethod(), AdminResponse::getError)
                     .withVersionCheck(VersionCheck.ofOverwrite((request, version) ->
                             request.toBuilder().setExpectedVersion(version).build()));
+    private static final UnaryMethod<AcceptRestoreRequest, AdminResponse> ACCEPT_RESTORE = UnaryMethod.ofMutation(
+                    AdminServiceGrpc.getAcceptRestoreMethod(), AdminResponse::getError)
+            .withVersionCheck(VersionCheck.ofOverwrite((request, version) ->
+                    request.toBuilder().setExpectedVersion(version).build()));
     private static final UnaryMethod<RunMaintenanceRequest, AdminResponse> RUN_MAINTENANCE =
             UnaryMethod.ofMutation(AdminServiceGrpc.getRunMaintenanceMethod(), AdminResponse::getError);
 
@@ -104,6 +109,11 @@ public final class AdminClient {
         SetRetentionPausedRequest request =
                 SetRetentionPausedRequest.newBuilder().setPaused(paused).build();
         return sendCommand(() -> anyNode, SET_RETENTION_PAUSED, request, requestTimeout);
+    }
+
+    /** Accepts the present content of the store, and thereby the loss of every acknowledged append that it lacks. */
+    public CompletableFuture<Void> acceptRestore() {
+        return sendCommand(() -> anyNode, ACCEPT_RESTORE, AcceptRestoreRequest.getDefaultInstance(), requestTimeout);
     }
 
     /** Moves every retained byte that a container acknowledged before this call into segment chunks. */

@@ -43,4 +43,9 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     public OptionalLong estimateTimeMillis() {
         return delegate.estimateTimeMillis();
     }
+
+    @Override
+    public String getName() {
+        return delegate.getName();
+    }
 }

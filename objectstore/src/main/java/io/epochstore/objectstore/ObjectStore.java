@@ -69,6 +69,11 @@ public interface ObjectStore {
      */
     OptionalLong estimateTimeMillis();
 
+    /** Returns the bucket and prefix of a single bucket, without its endpoint. */
+    default String getName() {
+        return "unnamed";
+    }
+
     /** Returns whether {@code key} exists. Uses GET, since a HEAD response cannot tell a missing key from a missing bucket. */
     default boolean exists(String key) {
         Optional<ObjectContent> content = read(key, ByteRange.of(0, 1));

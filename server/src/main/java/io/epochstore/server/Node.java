@@ -111,6 +111,11 @@ public final class Node implements AutoCloseable {
         return assembly.awaitAdmission(timeout);
     }
 
+    /** Completes with the reason for which this node has stopped serving and must be closed. */
+    public CompletableFuture<RuntimeException> getFailure() {
+        return assembly.getFailure();
+    }
+
     /** Hands off this node's containers, seals those that no other node can take, and closes the node. */
     public synchronized void drainAndClose() {
         if (closed) {

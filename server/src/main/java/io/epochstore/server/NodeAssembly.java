@@ -10,6 +10,7 @@ import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.assignment.ClusterOperations;
@@ -22,6 +23,7 @@ import io.epochstore.server.heartbeat.ClientActivity;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RoutingTable;
+import io.epochstore.server.identity.IdentityGuard;
 import io.epochstore.server.metrics.NodeMetrics;
 import io.epochstore.server.monitoring.MonitoredNode;
 import io.epochstore.server.rpc.AdminService;
@@ -55,6 +57,7 @@ public final class NodeAssembly {
     private final ContainerHost host;
     private final ClusterAgent agent;
     private final RetentionPauseReplicator retentionPause;
+    private final IdentityGuard identity;
     private final List<BindableService> services;
 
     /** Creates a stopped node, which reports {@code statusUrl} as the address of its status page. */
@@ -72,6 +75,9 @@ public final class NodeAssembly {
         this.retentionPause =
                 new RetentionPauseReplicator(coordinator, storeMonitor.getStore(), cluster.clusterId(), environment);
         this.peerClient = new PeerClient(platform.peerChannels(), clusterId);
+        this.identity =
+                new IdentityGuard(self, cluster.clusterId(), platform.buckets(), coordinator, peerClient, environment);
+        identity.bindTo(registry);
         var routingTable = new RoutingTable();
         this.context = new HostContext(
                 self,
@@ -86,8 +92,9 @@ public final class NodeAssembly {
 
         var clientActivity = new ClientActivity();
         var router = new RequestRouter(host, routingTable);
-        this.adminService = new AdminService(clusterId, statusUrl, context, host, storeMonitor, router, retentionPause);
-        var peerService = new PeerService(host, adminService, coordinator, scheduler);
+        this.adminService =
+                new AdminService(clusterId, statusUrl, context, host, storeMonitor, router, retentionPause, identity);
+        var peerService = new PeerService(host, adminService, coordinator, identity, scheduler);
         var routingService = new RoutingService(clusterId, coordinator, routingTable);
         this.services = List.of(
                 new SegmentService(
@@ -123,8 +130,17 @@ public final class NodeAssembly {
     public void joinCluster(CompletableFuture<?> warmUp) {
         RetentionPause storedPause = retentionPause.readStoredSetting();
         context.scheduler().await(warmUp);
-        agent.start();
-        context.coordinator().start(storedPause);
+        Futures.addListener(identity.getFailure(), host::close);
+        identity.start(() -> {
+            context.coordinator().start(storedPause);
+            retentionPause.start();
+            agent.start();
+        });
+    }
+
+    /** Completes with the reason for which this node has stopped serving and must be closed. */
+    public CompletableFuture<RuntimeException> getFailure() {
+        return identity.getFailure();
     }
 
     /** Blocks until the controller has admitted this node, and returns false if {@code timeout} elapses first. */
@@ -134,13 +150,18 @@ public final class NodeAssembly {
 
     /** Hands off this node's containers, and seals those that no other node can take. Blocks. */
     public void drainContainers() {
+        var operations = new ClusterOperations(context.coordinator());
         try {
-            new ClusterOperations(context.coordinator())
-                    .drainMember(context.self().getIncarnation());
+            operations.drainMember(context.self().getIncarnation());
         } catch (CoordinationException failure) {
             LOG.warn("Stopping without a complete drain: {}", failure.getMessage());
         }
         context.scheduler().awaitCompletion(host.sealContainers(), SEAL_TIMEOUT);
+        try {
+            operations.recordPositions(host.getSealedPositions());
+        } catch (CoordinationException failure) {
+            LOG.warn("Stopping without recording the final positions: {}", failure.getMessage());
+        }
     }
 
     /** Stops without a handoff. The caller then closes the listeners, and last the coordinator. Blocks. */

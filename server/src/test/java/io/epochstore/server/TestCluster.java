@@ -140,10 +140,14 @@ final class TestCluster implements AutoCloseable {
     }
 
     void startNode(String nodeId) {
+        startNode(nodeId, new NodeStore(nodeId), zooKeeper);
+    }
+
+    void startNode(String nodeId, ObjectStore bucket, TestEnsemble ensemble) {
         var ephemeralAddress = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
         var config = new NodeConfig(
                 nodeId,
-                zooKeeper.getConnectString(),
+                ensemble.getConnectString(),
                 ephemeralAddress,
                 ephemeralAddress,
                 null,
@@ -157,7 +161,7 @@ final class TestCluster implements AutoCloseable {
                 Node.start(
                         config,
                         clusterRecord,
-                        List.of(new NodeStore(nodeId)),
+                        List.of(bucket),
                         new EventLoopPool("event-loop", eventLoopCount),
                         allocator));
     }

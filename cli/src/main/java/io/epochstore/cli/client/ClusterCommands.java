@@ -37,6 +37,18 @@ public final class ClusterCommands {
         setRetentionPaused(connection, printer, false);
     }
 
+    @Command(
+            name = "accept-restore",
+            description = "Serve from a store that is behind the cluster. Acknowledged appends that it lacks are lost.")
+    void acceptRestore(@Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
+        try (EpochstoreClient client = connection.connectClient()) {
+            client.getAdmin().acceptRestore().join();
+            long restoreCount = client.getAdmin().getTopology().join().getRestoreCount();
+            printer.printResult(
+                    Map.of("restoreCount", restoreCount), "Accepted restore " + restoreCount + "; restart all clients");
+        }
+    }
+
     private static void setRetentionPaused(ConnectionOptions connection, ResultPrinter printer, boolean paused) {
         try (EpochstoreClient client = connection.connectClient()) {
             client.getAdmin().setRetentionPaused(paused).join();

@@ -33,7 +33,9 @@ final class ClusterStatusFormatter {
                         topology.getRetentionPaused() ? ", retention paused" : "");
         return String.join(
                 "\n\n",
-                summary,
+                topology.getStoreConflict().isEmpty()
+                        ? summary
+                        : summary + "\nStore conflict: " + topology.getStoreConflict(),
                 formatTable(
                         "NODE ADDRESS STATE CONTAINERS MB/S MEMORY_MB",
                         topology.getNodesList().stream().map(node -> createNodeRow(status, node))),

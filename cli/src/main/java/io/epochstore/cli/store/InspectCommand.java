@@ -8,6 +8,7 @@ import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.core.inspect.ObjectDecoder;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.EnsembleRecords;
 import io.epochstore.core.layout.RetentionPauseRecords;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
@@ -45,6 +46,12 @@ public final class InspectCommand implements Runnable {
                 case String key
                 when key.startsWith(RetentionPauseRecords.KEY_PREFIX) ->
                     printContent(new RetentionPauseRecords(
+                                    source.objects(), source.cluster().clusterId())
+                            .readRecord(key)
+                            .orElseThrow(this::createNotFoundError));
+                case String key
+                when key.startsWith(EnsembleRecords.KEY_PREFIX) ->
+                    printContent(new EnsembleRecords(
                                     source.objects(), source.cluster().clusterId())
                             .readRecord(key)
                             .orElseThrow(this::createNotFoundError));

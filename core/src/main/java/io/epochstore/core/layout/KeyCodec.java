@@ -79,7 +79,8 @@ final class KeyCodec {
             case SEGMENT ->
                 new SegmentChunkKey(
                         containerId, epoch, reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
-            case CLUSTER, SEAL, RETENTION_PAUSE -> throw reader.newCorruption("kind " + kind + " has no chunk key");
+            case CLUSTER, SEAL, RETENTION_PAUSE, ENSEMBLE ->
+                throw reader.newCorruption("kind " + kind + " has no chunk key");
         };
     }
 }

@@ -11,7 +11,8 @@ public enum ObjectKind {
     SEGMENT(7),
     /** Occupies a log or journal slot, so that the epoch's owner cannot write it. */
     SEAL(8),
-    RETENTION_PAUSE(9);
+    RETENTION_PAUSE(9),
+    ENSEMBLE(10);
 
     private final int code;
 

@@ -98,6 +98,11 @@ final class S3ObjectStore implements ObjectStore {
         return client.estimateTimeMillis();
     }
 
+    @Override
+    public String getName() {
+        return "s3://" + client.getUri().bucket() + "/" + keyPrefix;
+    }
+
     private S3Call<CreateResult> newCreateCall(String key, ByteBuf content) {
         checkArgument(content.isReadable(), "content of %s is empty", key);
         S3Request request = client.newObjectRequest(HttpMethod.PUT, key)

@@ -3,10 +3,14 @@ package io.epochstore.server.assignment;
 import static io.epochstore.server.assignment.VersionMismatchException.checkVersion;
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
+import com.google.common.collect.Comparators;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -17,6 +21,7 @@ import java.util.function.Supplier;
  */
 public final class ClusterOperations {
     private static final Duration COMPLETION_TIMEOUT = Duration.ofSeconds(25);
+    private static final Duration REOPEN_TIMEOUT = Duration.ofSeconds(10);
 
     private final Coordinator coordinator;
 
@@ -75,6 +80,38 @@ public final class ClusterOperations {
                         .forEach(entry -> entry.setDraining(true)));
         return !awaitView("drain", view -> !view.hasContainers(incarnation) || !hasDestination(view, incarnation))
                 .hasContainers(incarnation);
+    }
+
+    /**
+     * Discards all evidence of what the store must contain, and waits for a limited time until the containers have
+     * reopened. A damaged container never does.
+     */
+    public void acceptRestore(List<String> bucketNames, long expectedVersion) {
+        coordinator.updateAssignment(coordinator::getView, assignment -> {
+            long version = assignment.getRestoreCount() + 1;
+            checkVersion("the restore count", OptionalLong.of(expectedVersion), version);
+            assignment.setRestoreCount(version);
+            if (assignment.hasStoreIdentity()) {
+                assignment.getStoreIdentityBuilder().clearBucketNames().addAllBucketNames(bucketNames);
+            }
+            assignment
+                    .getContainersBuilderList()
+                    .forEach(entry ->
+                            entry.clearEpoch().clearServing().clearTarget().clearHint());
+        });
+        var _ = coordinator.awaitView(
+                view -> view.assignment().getContainersList().stream().allMatch(ContainerEntry::getServing),
+                REOPEN_TIMEOUT);
+    }
+
+    /** Records {@code positions}, by container id, unless the assignment has later ones. */
+    public void recordPositions(Map<Integer, EpochPosition> positions) {
+        coordinator.updateAssignment(
+                coordinator::getView,
+                assignment -> positions.forEach((containerId, position) -> {
+                    ContainerEntry.Builder entry = assignment.getContainersBuilder(containerId);
+                    entry.setHint(Comparators.max(entry.getHint(), position, EpochPositions.ORDER));
+                }));
     }
 
     private static boolean isSettled(ContainerEntry entry) {

@@ -41,6 +41,7 @@ final class ClusterZnodes {
     private final Watch ownRegistrationWatch;
 
     private AssignmentChanges changes = AssignmentChanges.getDefaultInstance();
+    private boolean registrationEnabled;
 
     ClusterZnodes(ZooKeeperSession session, RandomGenerator random, String clusterId, Member self, Runnable onChange) {
         this.session = session;
@@ -52,6 +53,11 @@ final class ClusterZnodes {
         this.changesWatch = new Watch(onChange);
         this.registrationsWatch = new Watch(onChange);
         this.ownRegistrationWatch = new Watch(onChange);
+    }
+
+    /** Makes {@link #readView} register this member. */
+    void enableRegistration() {
+        registrationEnabled = true;
     }
 
     /** Makes the next {@link #readView} read every znode, because a notification or a response may have been lost. */
@@ -66,11 +72,11 @@ final class ClusterZnodes {
     ClusterView readView(ClusterView previous, boolean includeRegistrations) throws Exception {
         ClusterView view = changesWatch.pollFired() ? readOrRestoreAssignment(previous) : previous;
         String ownPath = getMemberPath(self.getIncarnation());
-        if (ownRegistrationWatch.pollFired() && !session.exists(ownPath, ownRegistrationWatch)) {
+        if (registrationEnabled && ownRegistrationWatch.pollFired() && !session.exists(ownPath, ownRegistrationWatch)) {
             createIfAbsent(ownPath, CreateMode.EPHEMERAL, self);
         }
         Map<Long, Member> registrations = Map.of();
-        if (includeRegistrations) {
+        if (includeRegistrations && (registrationEnabled || session.exists(membersPath, null))) {
             registrations = registrationsWatch.pollFired() || !view.hasRegistrations()
                     ? readRegistrations(view)
                     : view.registrations();

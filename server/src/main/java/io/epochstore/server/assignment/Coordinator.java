@@ -42,6 +42,7 @@ public final class Coordinator implements AutoCloseable {
     private final Executor executor;
     private final List<Consumer<ClusterView>> listeners = new CopyOnWriteArrayList<>();
     private final CoalescingTask pollTask;
+    private final AtomicBoolean sessionStarted = new AtomicBoolean();
     private final AtomicBoolean viewOutdated = new AtomicBoolean(true);
     private final AtomicInteger ticksSinceResponse = new AtomicInteger(STALE_TICKS);
     private volatile ClusterView view;
@@ -58,9 +59,21 @@ public final class Coordinator implements AutoCloseable {
         this.znodes = new ClusterZnodes(session, environment.random(), clusterId, self, this::invalidateView);
     }
 
-    /** Connects and registers in the background. No view has a retention pause older than {@code storedPause}. */
+    /** Connects and registers in the background. No later view has a retention pause older than {@code storedPause}. */
     public void start(RetentionPause storedPause) {
-        view = view.mergeRetentionPause(storedPause);
+        mergeRetentionPause(storedPause);
+        executor.execute(() -> {
+            znodes.enableRegistration();
+            invalidateView();
+        });
+        connect();
+    }
+
+    /** Connects in the background, and reads views without registering. Idempotent. */
+    public void connect() {
+        if (sessionStarted.getAndSet(true)) {
+            return;
+        }
         session.addConnectionListener(() -> {
             znodes.invalidateWatches();
             invalidateView();

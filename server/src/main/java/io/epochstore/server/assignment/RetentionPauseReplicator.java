@@ -39,7 +39,7 @@ public final class RetentionPauseReplicator implements AutoCloseable {
     /** Confined to the coordinator's thread. */
     private RetentionPause observedSetting = RetentionPause.INITIAL;
 
-    /** Creates a replicator that follows {@code coordinator}. {@code store} makes a single attempt for each call. */
+    /** Creates a stopped replicator. {@code store} makes a single attempt for each call. */
     public RetentionPauseReplicator(
             Coordinator coordinator, ObjectStore store, UUID clusterId, Environment environment) {
         this.coordinator = coordinator;
@@ -50,8 +50,13 @@ public final class RetentionPauseReplicator implements AutoCloseable {
                 MoreExecutors.newSequentialExecutor(task -> tasks.start("retention-pause", task)),
                 this::replicateOrReschedule,
                 this::logDefect);
+    }
+
+    /** Starts to follow the coordinator. The store must be that of the cluster, and not a copy. */
+    public void start() {
         coordinator.addListener(this::onView);
         coordinator.addConnectionListener(replicationTask::schedule);
+        replicationTask.schedule();
     }
 
     /** Returns the setting in the store, or throws if it is unreadable. Blocks. */

@@ -15,8 +15,10 @@ import io.epochstore.server.heartbeat.PeerHealth;
 import io.epochstore.server.metrics.NodeMetrics;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -126,14 +128,13 @@ public final class ContainerHost implements AutoCloseable {
         return supervisors
                 .get(containerId)
                 .getTenure()
-                .flatMap(Tenure::getServingStatus)
-                .map(status -> Hints.toPosition(status.hint()))
+                .flatMap(tenure -> tenure.getServingStatus().map(status -> tenure.toPosition(status.hint())))
                 .orElse(EpochPosition.getDefaultInstance());
     }
 
     /** Seals a container, redirects its clients to {@code target}, and returns the position of the seals. */
     public CompletableFuture<EpochPosition> handOff(int containerId, Member target) {
-        return supervisors.get(containerId).handOff(target).thenApply(Hints::toPosition);
+        return supervisors.get(containerId).handOff(target);
     }
 
     /** Samples the load of each container, and returns the entries of a heartbeat. */
@@ -166,6 +167,17 @@ public final class ContainerHost implements AutoCloseable {
                 supervisors.stream().map(ContainerSupervisor::sealInstance).toArray(CompletableFuture<?>[]::new));
     }
 
+    /** Returns, by container id, the end of the latest epoch that this node has sealed. */
+    public Map<Integer, EpochPosition> getSealedPositions() {
+        Map<Integer, EpochPosition> positions = new TreeMap<>();
+        IntStream.range(0, supervisors.size())
+                .forEach(containerId -> supervisors
+                        .get(containerId)
+                        .getSealedPosition()
+                        .ifPresent(position -> positions.put(containerId, position)));
+        return positions;
+    }
+
     /** Closes every container without a store request. */
     @Override
     public void close() {
@@ -175,6 +187,10 @@ public final class ContainerHost implements AutoCloseable {
 
     private void applyAssignment(Assignment assignment, RoutingTable routingTable) {
         int[] changedIds = ClusterView.findChangedContainers(appliedAssignment, assignment);
+        if (assignment.getRestoreCount() != appliedAssignment.getRestoreCount()) {
+            routingTable.clearRoutes();
+            changedIds = IntStream.range(0, supervisors.size()).toArray();
+        }
         // Routes come first, so that the requests of a closed instance are redirected to its successor.
         routingTable.mergeAssignment(assignment, changedIds);
         if (assignment.getRetentionPaused() == appliedAssignment.getRetentionPaused()) {
@@ -203,7 +219,7 @@ public final class ContainerHost implements AutoCloseable {
         return tenure.getServingStatus()
                 .map(status -> HostedContainer.newBuilder()
                         .setState(HostedContainer.State.SERVING)
-                        .setPosition(Hints.toPosition(status.hint()))
+                        .setPosition(tenure.toPosition(status.hint()))
                         .setLoadBytesPerSecond(tenure.sampleLoad(status))
                         .setAppendCount(status.load().appendCount()));
     }

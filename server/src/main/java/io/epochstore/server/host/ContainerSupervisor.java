@@ -13,8 +13,10 @@ import io.epochstore.core.layout.FencedException;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.TakeoverReport;
+import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.assignment.EpochPositions;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -44,6 +46,7 @@ final class ContainerSupervisor {
     private final Listener listener;
     private final RoleWatch roles;
     private volatile @Nullable Tenure tenure;
+    private volatile @Nullable EpochPosition sealedPosition;
     private volatile @Nullable RequestException openFailure;
 
     // Guarded by this.
@@ -126,7 +129,7 @@ final class ContainerSupervisor {
     }
 
     /** Seals the serving instance, if any, and redirects its clients to {@code target}. */
-    CompletableFuture<TakeoverHint> handOff(Member target) {
+    CompletableFuture<EpochPosition> handOff(Member target) {
         getTenure()
                 .flatMap(Tenure::getServingStatus)
                 .ifPresent(
@@ -134,14 +137,24 @@ final class ContainerSupervisor {
         return sealInstance();
     }
 
-    /** Hands off a serving instance and closes any other. The hint is {@link TakeoverHint#NONE} if none served. */
-    CompletableFuture<TakeoverHint> sealInstance() {
+    /** Hands off a serving instance and closes any other. The position has epoch 0 if none served. */
+    CompletableFuture<EpochPosition> sealInstance() {
         Tenure current = tenure;
         if (current != null && current.getServingStatus().isPresent()) {
-            return current.getContainer().handOff();
+            return current.getContainer().handOff().thenApply(hint -> {
+                EpochPosition position =
+                        current.toPosition(hint).toBuilder().setSealed(true).build();
+                sealedPosition = position;
+                return position;
+            });
         }
         closeInstance();
-        return CompletableFuture.completedFuture(TakeoverHint.NONE);
+        return CompletableFuture.completedFuture(EpochPosition.getDefaultInstance());
+    }
+
+    /** Returns the end of the latest epoch that this node has sealed. */
+    Optional<EpochPosition> getSealedPosition() {
+        return Optional.ofNullable(sealedPosition);
     }
 
     void closeInstance() {
@@ -157,6 +170,7 @@ final class ContainerSupervisor {
         // After a failover that never completed, clients hold a route that only a later epoch supersedes.
         long minimumEpoch = roles.getEntry().getEpoch();
         if (role == Role.NONE
+                || current.getRestoreCount() != getRestoreCount()
                 || current.getServingStatus()
                         .filter(status -> status.epoch() < minimumEpoch)
                         .isPresent()) {
@@ -169,6 +183,10 @@ final class ContainerSupervisor {
             // This fails only if the instance has terminated, and the next instance is configured again.
             var _ = current.getContainer().setRetentionPaused(paused);
         }
+    }
+
+    private long getRestoreCount() {
+        return context.coordinator().getView().assignment().getRestoreCount();
     }
 
     private void superviseContainer() {
@@ -206,6 +224,7 @@ final class ContainerSupervisor {
     private synchronized Container createInstance() {
         var created = new Tenure(
                 context.factory().createContainer(containerId),
+                getRestoreCount(),
                 roles.getEntry().getLoadBytesPerSecond(),
                 context.clock());
         tenure = created;
@@ -241,7 +260,8 @@ final class ContainerSupervisor {
     private void takeOver(Container container) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         boolean planned = roles.getRole() == Role.TARGET;
-        TakeoverHint hint = Hints.toHint(roles.getEntry().getHint());
+        TakeoverHint hint = EpochPositions.toHint(
+                roles.getEntry().getHint(), context.coordinator().getView());
         String description = "takeover";
         if (planned) {
             IncomingHandoff.Result handoff =

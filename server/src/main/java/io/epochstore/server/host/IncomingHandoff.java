@@ -9,6 +9,7 @@ import io.epochstore.protocol.v1.peer.HandOffRequest;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.assignment.EpochPositions;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Optional;
@@ -100,7 +101,8 @@ final class IncomingHandoff {
         CompletableFuture<EpochPosition> response = call.apply(owner.get());
         scheduler.awaitCompletion(CompletableFuture.anyOf(response, change));
         return response.isDone() || roles.getRole() != Role.OWNER
-                ? Optional.of(Hints.toHint(scheduler.await(response))).filter(position -> position.epoch() > 0)
+                ? Optional.of(EpochPositions.toHint(scheduler.await(response), view))
+                        .filter(position -> position.epoch() > 0)
                 : Optional.empty();
     }
 }

@@ -68,6 +68,13 @@ public final class RoutingTable {
         listeners.forEach(Runnable::run);
     }
 
+    /** After a restore, new routes may have lower epochs than the known ones. */
+    synchronized void clearRoutes() {
+        handoffRedirects.clear();
+        versionsByContainer.clear();
+        routesByVersion.clear();
+    }
+
     void mergeServingRoute(int containerId, Member owner, long epoch) {
         mergeRoute(createRoute(containerId, owner, epoch, true));
         listeners.forEach(Runnable::run);

@@ -2,7 +2,10 @@ package io.epochstore.server.host;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.runtime.Clock;
+import io.epochstore.server.assignment.EpochPositions;
 import java.util.Optional;
 
 /** One container instance on this node, with its measured load. Thread-safe. */
@@ -14,18 +17,29 @@ final class Tenure {
     private static final int READ_COST_DIVISOR = 4;
 
     private final Container container;
+    private final long restoreCount;
     private final RateMeter loadMeter;
     private final RateMeter appendMeter;
 
     /** Starts from the previous owner's load, so that a container does not appear idle after a move. */
-    Tenure(Container container, long initialLoadBytesPerSecond, Clock clock) {
+    Tenure(Container container, long restoreCount, long initialLoadBytesPerSecond, Clock clock) {
         this.container = container;
+        this.restoreCount = restoreCount;
         this.loadMeter = new RateMeter(initialLoadBytesPerSecond, clock);
         this.appendMeter = new RateMeter(0, clock);
     }
 
     Container getContainer() {
         return container;
+    }
+
+    /** Returns the cluster's restore count at the creation of this instance. */
+    long getRestoreCount() {
+        return restoreCount;
+    }
+
+    EpochPosition toPosition(TakeoverHint hint) {
+        return EpochPositions.toPosition(hint, restoreCount);
     }
 
     /** Returns the container's status if it serves. */

@@ -5,6 +5,7 @@ import static io.epochstore.server.rpc.call.Calls.completeCall;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.protocol.v1.AcceptRestoreRequest;
 import io.epochstore.protocol.v1.AdminResponse;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
 import io.epochstore.protocol.v1.ContainerReport;
@@ -30,6 +31,7 @@ import io.epochstore.server.assignment.RetentionPauseReplicator;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.identity.IdentityGuard;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.Errors;
 import io.epochstore.server.rpc.call.RequestRouter;
@@ -50,6 +52,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     private final RequestRouter router;
     private final ClusterOperations operations;
     private final RetentionPauseReplicator retentionPause;
+    private final IdentityGuard identity;
 
     public AdminService(
             String clusterId,
@@ -58,7 +61,8 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
             ContainerHost host,
             StoreMonitor store,
             RequestRouter router,
-            RetentionPauseReplicator retentionPause) {
+            RetentionPauseReplicator retentionPause,
+            IdentityGuard identity) {
         this.clusterId = clusterId;
         this.statusUrl = statusUrl;
         this.context = context;
@@ -66,6 +70,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         this.store = store;
         this.router = router;
         this.retentionPause = retentionPause;
+        this.identity = identity;
         this.operations = new ClusterOperations(context.coordinator());
     }
 
@@ -82,7 +87,9 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .setClusterId(clusterId)
                 .setContainerCount(host.getContainerCount())
                 .addAllRoutes(context.routingTable().getRoutes())
+                .setRestoreCount(view.assignment().getRestoreCount())
                 .setRetentionPaused(view.assignment().getRetentionPaused());
+        identity.getConflict().ifPresent(status::setStoreConflict);
         view.findMember(view.assignment().getController())
                 .map(Member::getNodeId)
                 .ifPresent(status::setControllerNodeId);
@@ -140,6 +147,11 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     @Override
     public void setRetentionPaused(SetRetentionPausedRequest request, StreamObserver<AdminResponse> responses) {
         forkAction(() -> retentionPause.setPaused(request.getPaused(), request.getExpectedVersion()), responses);
+    }
+
+    @Override
+    public void acceptRestore(AcceptRestoreRequest request, StreamObserver<AdminResponse> responses) {
+        forkAction(() -> identity.acceptRestore(request.getExpectedVersion()), responses);
     }
 
     @Override

@@ -9,10 +9,13 @@ import io.epochstore.protocol.v1.peer.HandOffRequest;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
+import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
+import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
 import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.server.heartbeat.HeartbeatTransport;
 import io.epochstore.server.host.HandoffTransport;
+import io.epochstore.server.identity.JoinTransport;
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -29,8 +32,11 @@ import java.util.function.Consumer;
  * Calls other nodes. Thread-safe. Each call has its own connection, so that its outcome describes the peer now and not
  * a channel in reconnect backoff.
  */
-public final class PeerClient implements HeartbeatTransport, HandoffTransport {
+public final class PeerClient implements HeartbeatTransport, HandoffTransport, JoinTransport {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    /** The verifier of a joining node waits for the store. */
+    private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(15);
 
     private final PeerChannelFactory channels;
     private final Metadata headers = new Metadata();
@@ -54,27 +60,33 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport {
     public CompletableFuture<EpochPosition> requestPosition(Member owner, int containerId) {
         GetPositionRequest request =
                 GetPositionRequest.newBuilder().setContainerId(containerId).build();
-        return callPeer(owner, (stub, observer) -> stub.getPosition(request, observer));
+        return callPeer(owner, CALL_TIMEOUT, (stub, observer) -> stub.getPosition(request, observer));
     }
 
     @Override
     public CompletableFuture<EpochPosition> requestHandoff(Member owner, HandOffRequest request) {
-        return callPeer(owner, (stub, observer) -> stub.handOff(request, observer));
+        return callPeer(owner, CALL_TIMEOUT, (stub, observer) -> stub.handOff(request, observer));
+    }
+
+    @Override
+    public CompletableFuture<VerifyJoinResponse> requestVerification(Member verifier, VerifyJoinRequest request) {
+        return callPeer(verifier, VERIFICATION_TIMEOUT, (stub, observer) -> stub.verifyJoin(request, observer));
     }
 
     public CompletableFuture<NodeReport> requestReport(Member peer) {
         return callPeer(
-                peer, (stub, observer) -> stub.getNodeStatus(GetNodeStatusRequest.getDefaultInstance(), observer));
+                peer,
+                CALL_TIMEOUT,
+                (stub, observer) -> stub.getNodeStatus(GetNodeStatusRequest.getDefaultInstance(), observer));
     }
 
     private <T> CompletableFuture<T> callPeer(
-            Member peer, BiConsumer<PeerServiceGrpc.PeerServiceStub, StreamObserver<T>> call) {
+            Member peer, Duration timeout, BiConsumer<PeerServiceGrpc.PeerServiceStub, StreamObserver<T>> call) {
         var response = new CompletableFuture<T>();
         ManagedChannel channel = channels.openChannel(peer.getPeerAddress());
         call.accept(
                 createStub(channel)
-                        .withDeadline(
-                                Deadline.after(CALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS, channels.getTicker())),
+                        .withDeadline(Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS, channels.getTicker())),
                 new CallObserver<>(
                         channel,
                         response::complete,

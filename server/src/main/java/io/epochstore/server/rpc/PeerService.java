@@ -10,11 +10,14 @@ import io.epochstore.protocol.v1.peer.HandOffRequest;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
+import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
+import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
 import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.host.ContainerHost;
+import io.epochstore.server.identity.IdentityGuard;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
@@ -32,16 +35,23 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     private final ContainerHost host;
     private final AdminService admin;
     private final Coordinator coordinator;
+    private final IdentityGuard identity;
     private final Scheduler scheduler;
     private final Set<ResponseStream<Heartbeat>> monitors = new CopyOnWriteArraySet<>();
 
     /** Guarded by this. */
     private @Nullable Heartbeat latestHeartbeat;
 
-    public PeerService(ContainerHost host, AdminService admin, Coordinator coordinator, Scheduler scheduler) {
+    public PeerService(
+            ContainerHost host,
+            AdminService admin,
+            Coordinator coordinator,
+            IdentityGuard identity,
+            Scheduler scheduler) {
         this.host = host;
         this.admin = admin;
         this.coordinator = coordinator;
+        this.identity = identity;
         this.scheduler = scheduler;
     }
 
@@ -79,6 +89,15 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
                 failure -> responses.onError(Status.FAILED_PRECONDITION
                         .withDescription(failure.getMessage())
                         .asRuntimeException()));
+    }
+
+    @Override
+    public void verifyJoin(VerifyJoinRequest request, StreamObserver<VerifyJoinResponse> responses) {
+        Futures.addCallback(
+                identity.verifyJoin(request),
+                response -> completeCall(responses, response),
+                failure -> responses.onError(
+                        Status.UNAVAILABLE.withDescription(failure.getMessage()).asRuntimeException()));
     }
 
     private EpochPosition handOffIfAssigned(int containerId, long targetIncarnation) {

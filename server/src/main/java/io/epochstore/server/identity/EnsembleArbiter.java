@@ -1,0 +1,162 @@
+package io.epochstore.server.identity;
+
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.EnsembleRecord;
+import io.epochstore.core.layout.EnsembleRecords;
+import io.epochstore.server.assignment.ClusterView;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, through the store alone, which ZooKeeper ensemble assigns its containers. Two would fence each other's
+ * owners indefinitely. Only liveness depends on this class.
+ *
+ * <p>An ensemble that does not have the store appends a request. If the ensemble that has it still runs, one of its
+ * nodes appends a grant to its own ensemble. Otherwise the requester does, after {@link #REQUEST_TIMEOUT}. Both use the
+ * same record number, so exactly one succeeds.
+ *
+ * <p>One task at a time calls the blocking methods.
+ */
+final class EnsembleArbiter {
+    static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Each refused request adds two permanent records. */
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(20);
+
+    /** A conflict is reported for long enough to span the interval between two requests. */
+    private static final Duration CONFLICT_DURATION = RETRY_INTERVAL.multipliedBy(3);
+
+    private final IdentityContext context;
+    private final EnsembleRecords records;
+
+    /** An ensemble gets a new id when it loses its data, and records with its earlier ids are no conflict. */
+    private final Set<Long> ownEnsembleIds = new HashSet<>();
+
+    private int latestNumber;
+
+    /** Null if there is no record, or the latest one is corrupt. */
+    private @Nullable EnsembleRecord latest;
+
+    private long latestReadNanos;
+    private boolean requested;
+    private @Nullable EnsembleRecord foreignRequest;
+    private long foreignRequestNanos;
+
+    EnsembleArbiter(IdentityContext context) {
+        this.context = context;
+        this.records = new EnsembleRecords(context.createStripedStore(), context.clusterId());
+    }
+
+    /** Searches for the latest record, at the start and after the store may have been restored. */
+    void findLatestRecord() {
+        latestNumber = Math.max(0, records.findLatestNumber() - 1);
+        latest = null;
+    }
+
+    /**
+     * Takes the next step of a starting node, and returns whether its ensemble has the store.
+     *
+     * @throws IdentityConflictException if another ensemble has refused the latest request
+     */
+    boolean tryAcquireStore() {
+        long ensembleId = recordEnsembleId(context.coordinator().getView());
+        readNewRecords();
+        EnsembleRecord current = latest;
+        if (current == null) {
+            appendRecord(ensembleId, /* granted= */ latestNumber == 0);
+        } else if (isOwn(current)) {
+            if (!current.granted() && hasElapsed(latestReadNanos, REQUEST_TIMEOUT)) {
+                appendRecord(ensembleId, /* granted= */ true);
+            }
+        } else if ((current.granted() && !requested)
+                || hasElapsed(latestReadNanos, current.granted() ? RETRY_INTERVAL : REQUEST_TIMEOUT.multipliedBy(2))) {
+            appendRecord(ensembleId, /* granted= */ false);
+        } else if (current.granted()) {
+            throw new IdentityConflictException(describeConflict(current));
+        }
+        return latest != null && latest.granted() && isOwn(latest);
+    }
+
+    /**
+     * Refuses the request of another ensemble, if there is one, and returns a description of any recent conflict.
+     *
+     * @throws IdentityConflictException if another ensemble has acquired the store
+     */
+    Optional<String> retainStore() {
+        recordEnsembleId(context.coordinator().getView());
+        readNewRecords();
+        EnsembleRecord current = latest;
+        if (current != null && !isOwn(current)) {
+            // Only a fresh view tells another ensemble from this one after a loss of its data.
+            long ensembleId = recordEnsembleId(context.readFreshView());
+            if (!isOwn(current)) {
+                if (current.granted()) {
+                    throw new IdentityConflictException(describeConflict(current));
+                }
+                appendRecord(ensembleId, /* granted= */ true);
+            }
+        }
+        return Optional.ofNullable(foreignRequest)
+                .filter(request -> !isOwn(request) && !hasElapsed(foreignRequestNanos, CONFLICT_DURATION))
+                .map(this::describeConflict);
+    }
+
+    private void appendRecord(long ensembleId, boolean granted) {
+        records.createIfAbsent(
+                latestNumber + 1,
+                new EnsembleRecord(ensembleId, granted, context.self().getNodeId()));
+        readNewRecords();
+    }
+
+    private void readNewRecords() {
+        while (readNextRecord()) {
+            latestNumber++;
+            latestReadNanos = context.environment().clock().nanoTime();
+            if (latest == null || latest.granted()) {
+                continue;
+            }
+            if (isOwn(latest)) {
+                requested = true;
+            } else {
+                foreignRequest = latest;
+                foreignRequestNanos = latestReadNanos;
+            }
+        }
+    }
+
+    /** A corrupt record stops no node: a starting node appends a request after it. */
+    private boolean readNextRecord() {
+        try {
+            Optional<EnsembleRecord> next = records.readRecord(latestNumber + 1);
+            next.ifPresent(content -> latest = content);
+            return next.isPresent();
+        } catch (CorruptObjectException _) {
+            latest = null;
+            return true;
+        }
+    }
+
+    private long recordEnsembleId(ClusterView view) {
+        long ensembleId = view.assignment().getStoreIdentity().getEnsembleId();
+        ownEnsembleIds.add(ensembleId);
+        return ensembleId;
+    }
+
+    private boolean isOwn(EnsembleRecord content) {
+        return ownEnsembleIds.contains(content.ensembleId());
+    }
+
+    private boolean hasElapsed(long startNanos, Duration duration) {
+        return context.environment().clock().nanoTime() - startNanos >= duration.toNanos();
+    }
+
+    private String describeConflict(EnsembleRecord foreign) {
+        return "another cluster, with a separate ZooKeeper, %s the store %s through its node %s. Stop one cluster, or correct its setting 'zookeeper' or 'store'"
+                .formatted(foreign.granted() ? "uses" : "requests", context.getBucketNames(), foreign.nodeId());
+    }
+}

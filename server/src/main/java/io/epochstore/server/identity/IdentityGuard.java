@@ -1,0 +1,204 @@
+package io.epochstore.server.identity;
+
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
+import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
+import io.epochstore.runtime.Backoff;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.TaskScope;
+import io.epochstore.server.assignment.ClusterOperations;
+import io.epochstore.server.assignment.CoordinationException;
+import io.epochstore.server.assignment.Coordinator;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node out of its cluster until it has passed the {@link JoinCheck} and its ensemble has the store, and reports
+ * a failure if either stops being true. Until then the node is not registered, so it cannot become an owner or the
+ * controller. Thread-safe.
+ */
+public final class IdentityGuard implements MeterBinder, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(IdentityGuard.class);
+    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(20);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration PROBE_CLEANUP_INTERVAL = Duration.ofHours(6);
+
+    private final TaskScope tasks;
+    private final IdentityContext context;
+    private final JoinCheck joinCheck;
+    private final EnsembleArbiter arbiter;
+    private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+
+    private volatile Optional<String> conflict = Optional.empty();
+
+    /** The restore count at the last search for the latest ensemble record. One task at a time uses it. */
+    private long searchedRestoreCount = -1;
+
+    /** Each of {@code buckets} makes a single attempt for a call. */
+    public IdentityGuard(
+            Member self,
+            UUID clusterId,
+            List<ObjectStore> buckets,
+            Coordinator coordinator,
+            JoinTransport transport,
+            Environment environment) {
+        this.tasks = new TaskScope(environment.scheduler());
+        Environment scoped = environment.withScheduler(tasks);
+        List<ObjectStore> retryingBuckets = buckets.stream()
+                .<ObjectStore>map(bucket -> new RetryingObjectStore(bucket, scoped, RetryPolicy.BOUNDED))
+                .toList();
+        this.context = new IdentityContext(self, clusterId, retryingBuckets, coordinator, scoped);
+        this.joinCheck = new JoinCheck(context, transport);
+        this.arbiter = new EnsembleArbiter(context);
+    }
+
+    /** Connects the coordinator, and runs {@code onVerified} on a task once this node may register. */
+    public void start(Runnable onVerified) {
+        context.coordinator().setRegistrationsWatched(true);
+        context.coordinator().connect();
+        startTask("identity-join", () -> {
+            awaitVerification();
+            onVerified.run();
+            startPeriodicTask("identity-founder", EnsembleArbiter.POLL_INTERVAL, this::followFounder);
+            startPeriodicTask("identity-ensemble", EnsembleArbiter.POLL_INTERVAL, this::retainStore);
+            tasks.sleep(ProbeObjects.MAX_AGE);
+            startPeriodicTask("probe-cleanup", PROBE_CLEANUP_INTERVAL, this::deleteExpiredProbes);
+        });
+    }
+
+    /** Completes with the reason for which this node must stop. */
+    public CompletableFuture<RuntimeException> getFailure() {
+        return failure;
+    }
+
+    /** Returns why this node cannot join, or which other cluster requests its store. */
+    public Optional<String> getConflict() {
+        return conflict;
+    }
+
+    /** Answers the request of a joining node. */
+    public CompletableFuture<VerifyJoinResponse> verifyJoin(VerifyJoinRequest request) {
+        return tasks.fork(
+                "verify-join",
+                () -> VerifyJoinResponse.newBuilder()
+                        .setResult(joinCheck.verifyJoin(request))
+                        .build());
+    }
+
+    /** Accepts the present content of this node's store as the cluster's data. Blocks. */
+    public void acceptRestore(long expectedVersion) {
+        new ClusterOperations(context.coordinator()).acceptRestore(context.getBucketNames(), expectedVersion);
+        LOG.warn("An operator has accepted the store {} as a restore", context.getBucketNames());
+    }
+
+    @Override
+    public void bindTo(MeterRegistry registry) {
+        Gauge.builder("epochstore.store.conflict", () -> conflict.isPresent() ? 1 : 0)
+                .description("1 if another cluster uses or requests the store, or the store is an unverified copy")
+                .register(registry);
+    }
+
+    @Override
+    public void close() {
+        tasks.cancel();
+    }
+
+    private void awaitVerification() {
+        var backoff = new Backoff(
+                MIN_RETRY_DELAY, MAX_RETRY_DELAY, context.environment().random());
+        while (!tryVerify()) {
+            tasks.sleep(conflict.isPresent() ? EnsembleArbiter.POLL_INTERVAL : backoff.nextDelay());
+        }
+        setConflict(Optional.empty());
+    }
+
+    private boolean tryVerify() {
+        try {
+            if (!joinCheck.tryJoin()) {
+                return false;
+            }
+            searchRecordsAfterRestore();
+            return arbiter.tryAcquireStore() && joinCheck.hasJoined(context.readFreshView());
+        } catch (IdentityConflictException exception) {
+            setConflict(Optional.ofNullable(exception.getMessage()));
+        } catch (ObjectStoreException exception) {
+            LOG.warn("The verification of the store will be repeated: {}", exception.getMessage());
+            tasks.sleep(EnsembleArbiter.POLL_INTERVAL);
+        } catch (CoordinationException exception) {
+            LOG.debug("The verification of the store waits for ZooKeeper", exception);
+        }
+        return false;
+    }
+
+    /** A node that started while this one had no session and gave no answer has become the founder. */
+    private void followFounder() {
+        if (!joinCheck.hasJoined(context.coordinator().getView())) {
+            var _ = joinCheck.tryJoin();
+        }
+    }
+
+    private void retainStore() {
+        searchRecordsAfterRestore();
+        setConflict(arbiter.retainStore());
+    }
+
+    private void searchRecordsAfterRestore() {
+        long restoreCount = context.coordinator().getView().assignment().getRestoreCount();
+        if (restoreCount != searchedRestoreCount) {
+            arbiter.findLatestRecord();
+            searchedRestoreCount = restoreCount;
+        }
+    }
+
+    private void deleteExpiredProbes() {
+        context.buckets().forEach(bucket -> new ProbeObjects(bucket, context.environment()).deleteExpiredObjects());
+    }
+
+    private void setConflict(Optional<String> latest) {
+        if (!latest.equals(conflict)) {
+            conflict = latest;
+            latest.ifPresentOrElse(
+                    description -> LOG.error("Store conflict: {}", description),
+                    () -> LOG.info("The store conflict has ended"));
+        }
+    }
+
+    private void startPeriodicTask(String name, Duration interval, Runnable action) {
+        startTask(name, () -> {
+            while (!tasks.isCancelled()) {
+                try {
+                    action.run();
+                } catch (ObjectStoreException | CoordinationException exception) {
+                    LOG.debug("Task {} will be repeated", name, exception);
+                }
+                tasks.sleep(interval);
+            }
+        });
+    }
+
+    private void startTask(String name, Runnable action) {
+        tasks.start(name, () -> {
+            try {
+                action.run();
+            } catch (RuntimeException exception) {
+                if (!tasks.isCancelled()) {
+                    LOG.error("This node stops: {}", exception.getMessage());
+                    failure.complete(exception);
+                }
+            }
+        });
+    }
+}

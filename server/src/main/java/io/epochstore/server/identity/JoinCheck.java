@@ -1,0 +1,160 @@
+package io.epochstore.server.identity;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.FencedException;
+import io.epochstore.core.takeover.Takeover;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
+import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
+import io.epochstore.runtime.Parallel;
+import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.assignment.EpochPositions;
+import io.epochstore.server.identity.JoinVerification.Outcome;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Establishes that this node and the members of its cluster use the same buckets.
+ *
+ * <p>The first node of a stopped cluster becomes its <em>founder</em>, by a compare-and-set of the assignment. Every
+ * other node joins after a node that has joined that founder has read a new object of the joining node. The direction
+ * matters: a copy that is refreshed continuously has every object of the original.
+ */
+final class JoinCheck {
+    /** Some stores answer 404 for an existing key around a restart, so one absent object is no proof. */
+    private static final int MAX_ABSENT_COUNT = 3;
+
+    private static final int MAX_CONCURRENT_CLAIM_CHECKS = 4;
+
+    private final IdentityContext context;
+    private final JoinTransport transport;
+
+    /** The incarnation of the founder whose buckets this node uses, or 0. */
+    private volatile long joinedFounder;
+
+    /** Confined to the task that calls {@link #tryJoin}. */
+    private int absentCount;
+
+    JoinCheck(IdentityContext context, JoinTransport transport) {
+        this.context = context;
+        this.transport = transport;
+    }
+
+    boolean hasJoined(ClusterView view) {
+        return view.assignment().hasStoreIdentity() && getFounder(view) == joinedFounder;
+    }
+
+    /**
+     * Makes one attempt, and returns whether this node has joined the current founder. Blocks.
+     *
+     * @throws WrongStoreException if a running member uses other buckets
+     * @throws IdentityConflictException if no member runs, and the buckets may lack what the cluster has served
+     */
+    boolean tryJoin() {
+        ClusterView view = context.readFreshView();
+        if (!view.assignment().hasStoreIdentity()) {
+            return tryBecomeFounder(0);
+        }
+        Outcome outcome = sharesBuckets(getFounder(view))
+                ? Outcome.PRESENT
+                : new JoinVerification(context, transport, view).verifyNewObject();
+        if (outcome == Outcome.PRESENT) {
+            absentCount = 0;
+            joinedFounder = getFounder(view);
+            return true;
+        }
+        // A node whose object was absent must not become the founder because its verifier has stopped since.
+        boolean absent = outcome == Outcome.ABSENT || (outcome == Outcome.NO_VERIFIER && absentCount > 0);
+        if (absent && ++absentCount >= MAX_ABSENT_COUNT) {
+            throw new WrongStoreException(
+                    "the store " + context.getBucketNames() + " is a copy of the store of cluster "
+                            + context.clusterId() + ": the running nodes do not see the objects that this node creates."
+                            + " Correct the setting 'store', or give the copy its own ZooKeeper");
+        }
+        return !absent && outcome == Outcome.NO_VERIFIER && tryBecomeFounder(getFounder(view));
+    }
+
+    /** Reads the object of a joining node in every bucket. Blocks; thread-safe. */
+    VerifyJoinResponse.Result verifyJoin(VerifyJoinRequest request) {
+        checkArgument(ProbeObjects.isProbeKey(request.getKey()), "the key is not that of a probe object");
+        if (!sharesBuckets(request.getFounder())) {
+            return VerifyJoinResponse.Result.NOT_JOINED;
+        }
+        List<Boolean> present = Parallel.map(
+                context.getScheduler(),
+                "read-probe",
+                context.buckets().size(),
+                context.buckets(),
+                bucket -> bucket.exists(request.getKey()));
+        return present.contains(false) ? VerifyJoinResponse.Result.ABSENT : VerifyJoinResponse.Result.PRESENT;
+    }
+
+    /** A founder may be asked before it has learned the result of its compare-and-set. */
+    private boolean sharesBuckets(long founder) {
+        return founder == joinedFounder || founder == context.self().getIncarnation();
+    }
+
+    private boolean tryBecomeFounder(long previousFounder) {
+        ClusterView view = context.readFreshView();
+        if (getFounder(view) != previousFounder) {
+            return false;
+        }
+        Assignment.Builder next = view.assignment().toBuilder();
+        if (!next.hasStoreIdentity()) {
+            next.getStoreIdentityBuilder()
+                    .setEnsembleId(context.environment().random().nextLong());
+        } else if (!next.getStoreIdentity().getBucketNamesList().equals(context.getBucketNames())) {
+            verifyCompleteCopy(view);
+        }
+        next.getStoreIdentityBuilder()
+                .setFounder(context.self())
+                .clearBucketNames()
+                .addAllBucketNames(context.getBucketNames());
+        if (!context.getScheduler().await(context.coordinator().compareAndSetAssignment(view, next.build()))) {
+            return false;
+        }
+        joinedFounder = context.self().getIncarnation();
+        return true;
+    }
+
+    /** Only a graceful stop records the final position of each container, against which a copy can be checked. */
+    private void verifyCompleteCopy(ClusterView view) {
+        if (!view.assignment().getContainersList().stream()
+                .allMatch(entry -> entry.getHint().getSealed())) {
+            throw newCopyError(view, "the cluster did not stop gracefully");
+        }
+        ObjectStore store = context.createStripedStore();
+        try {
+            Parallel.forEach(
+                    context.getScheduler(),
+                    "verify-claim",
+                    MAX_CONCURRENT_CLAIM_CHECKS,
+                    IntStream.range(0, view.assignment().getContainersCount())
+                            .boxed()
+                            .toList(),
+                    containerId -> new Takeover(
+                                    new ContainerStore(store, context.clusterId(), containerId), context.environment())
+                            .recoverReadOnly(EpochPositions.toHint(
+                                    view.getContainer(containerId).getHint(), view)));
+        } catch (CorruptObjectException | FencedException failure) {
+            throw newCopyError(view, String.valueOf(failure.getMessage()));
+        }
+    }
+
+    private IdentityConflictException newCopyError(ClusterView view, String reason) {
+        return new IdentityConflictException("the cluster last used the store "
+                + view.assignment().getStoreIdentity().getBucketNamesList() + ", and its copy "
+                + context.getBucketNames()
+                + " may lack acknowledged appends: " + reason
+                + ". Correct the setting 'store', or run 'epochstore cluster accept-restore'");
+    }
+
+    private static long getFounder(ClusterView view) {
+        return view.assignment().getStoreIdentity().getFounder().getIncarnation();
+    }
+}

@@ -1,0 +1,145 @@
+package io.epochstore.server.identity;
+
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
+import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
+import io.epochstore.runtime.Parallel;
+import io.epochstore.server.assignment.ClusterView;
+import io.grpc.Status;
+import io.netty.buffer.Unpooled;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One attempt to have a member read a new object of this node in every bucket. Blocks; for one use. */
+final class JoinVerification {
+    /** The number of members that have been asked doubles at this interval. */
+    private static final Duration ESCALATION_INTERVAL = Duration.ofMillis(250);
+
+    /** How long the answer of a member without a ZooKeeper session is awaited. */
+    private static final Duration UNREGISTERED_TIMEOUT = Duration.ofSeconds(2);
+
+    private final IdentityContext context;
+    private final JoinTransport transport;
+    private final long founder;
+    private final List<Member> verifiers;
+    private final List<Call> calls = new ArrayList<>();
+
+    /** What the members answered. An earlier constant overrides the later ones. */
+    enum Outcome {
+        PRESENT,
+        ABSENT,
+        /** A member may be running, but has given no answer. */
+        UNDECIDED,
+        /** No running process can verify a node. */
+        NO_VERIFIER
+    }
+
+    private record Call(Member verifier, long startNanos, CompletableFuture<Outcome> outcome) {}
+
+    JoinVerification(IdentityContext context, JoinTransport transport, ClusterView view) {
+        this.context = context;
+        this.transport = transport;
+        this.founder = view.assignment().getStoreIdentity().getFounder().getIncarnation();
+        SequencedSet<Member> candidates = new LinkedHashSet<>();
+        view.findMember(view.assignment().getController()).ifPresent(candidates::add);
+        view.getLiveMembers().forEach(entry -> candidates.add(entry.getMember()));
+        candidates.add(view.assignment().getStoreIdentity().getFounder());
+        candidates.addAll(new TreeMap<>(view.registrations()).values());
+        candidates.remove(context.self());
+        this.verifiers = List.copyOf(candidates);
+    }
+
+    Outcome verifyNewObject() {
+        String key = new ProbeObjects(context.buckets().getFirst(), context.environment()).generateKey();
+        try {
+            forEachBucket(bucket -> bucket.create(
+                    key, Unpooled.wrappedBuffer(context.self().getNodeIdBytes().toByteArray())));
+            return askVerifiers(VerifyJoinRequest.newBuilder()
+                    .setFounder(founder)
+                    .setKey(key)
+                    .build());
+        } finally {
+            for (ObjectStore bucket : context.buckets()) {
+                var probes = new ProbeObjects(bucket, context.environment());
+                context.getScheduler().start("delete-probe", () -> probes.deleteObjects(List.of(key)));
+            }
+        }
+    }
+
+    private void forEachBucket(Consumer<ObjectStore> action) {
+        Parallel.forEach(
+                context.getScheduler(), "create-probe", context.buckets().size(), context.buckets(), action);
+    }
+
+    private Outcome askVerifiers(VerifyJoinRequest request) {
+        while (true) {
+            for (Member verifier : verifiers.subList(calls.size(), Math.min(verifiers.size(), 2 * calls.size() + 1))) {
+                calls.add(new Call(
+                        verifier,
+                        context.environment().clock().nanoTime(),
+                        transport
+                                .requestVerification(verifier, request)
+                                .handle((response, failure) -> failure == null
+                                        ? toOutcome(response)
+                                        : toOutcome(Status.fromThrowable(failure)))));
+            }
+            CompletableFuture<?>[] pending = calls.stream()
+                    .map(Call::outcome)
+                    .filter(outcome -> !outcome.isDone())
+                    .toArray(CompletableFuture<?>[]::new);
+            Outcome outcome = calls.stream()
+                    .map(this::getOutcome)
+                    .min(Comparator.naturalOrder())
+                    .orElse(Outcome.NO_VERIFIER);
+            boolean allAsked = calls.size() == verifiers.size();
+            boolean decided = switch (outcome) {
+                case PRESENT, ABSENT -> true;
+                case UNDECIDED -> allAsked && pending.length == 0;
+                case NO_VERIFIER -> allAsked;
+            };
+            if (decided) {
+                return outcome;
+            }
+            if (pending.length > 0) {
+                context.getScheduler().awaitCompletion(CompletableFuture.anyOf(pending), ESCALATION_INTERVAL);
+            }
+        }
+    }
+
+    private Outcome getOutcome(Call call) {
+        boolean awaited = !call.outcome().isDone()
+                && context.environment().clock().nanoTime() - call.startNanos() < UNREGISTERED_TIMEOUT.toNanos();
+        boolean registered = context.coordinator()
+                .getView()
+                .registrations()
+                .containsKey(call.verifier().getIncarnation());
+        Outcome outcome = call.outcome().getNow(Outcome.UNDECIDED);
+        return outcome == Outcome.UNDECIDED && !awaited && !registered ? Outcome.NO_VERIFIER : outcome;
+    }
+
+    private static Outcome toOutcome(VerifyJoinResponse response) {
+        return switch (response.getResult()) {
+            case PRESENT -> Outcome.PRESENT;
+            case ABSENT -> Outcome.ABSENT;
+            case NOT_JOINED -> Outcome.NO_VERIFIER;
+            case RESULT_UNSPECIFIED, UNRECOGNIZED -> Outcome.UNDECIDED;
+        };
+    }
+
+    /** A refused connection proves that the process has ended. A release of format version 1 lacks the method. */
+    private static Outcome toOutcome(Status status) {
+        boolean refused = status.getCause() instanceof ConnectException failure
+                && String.valueOf(failure.getMessage()).contains("Connection refused");
+        return refused || status.getCode() == Status.Code.UNIMPLEMENTED ? Outcome.NO_VERIFIER : Outcome.UNDECIDED;
+    }
+}

@@ -1,0 +1,205 @@
+package io.epochstore.server;
+
+import static io.epochstore.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.core.layout.EnsembleRecords;
+import io.epochstore.objectstore.ForwardingObjectStore;
+import io.epochstore.objectstore.InMemoryObjectStore;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.protocol.v1.NodeDescription;
+import io.epochstore.protocol.v1.Route;
+import io.epochstore.server.identity.IdentityConflictException;
+import io.epochstore.server.identity.WrongStoreException;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts nodes on copies of a cluster's bucket, and with a second ZooKeeper. */
+class StoreIdentityTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(45);
+
+    @TempDir
+    Path directory;
+
+    private TestCluster cluster;
+    private long segmentId;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new TestCluster(directory, 1);
+        segmentId = cluster.createSegment(0);
+        appendText("node-0", "A");
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void nodeOnCurrentCopyStopsWithoutJoining() {
+        InMemoryObjectStore copy = copyBucket();
+        startNode("staging", copy, "unnamed");
+
+        assertThat(cluster.getNode("staging").getFailure())
+                .succeedsWithin(TIMEOUT)
+                .isInstanceOf(WrongStoreException.class);
+        assertThat(cluster.getTopology().getNodesList())
+                .extracting(NodeDescription::getNodeId)
+                .containsExactly("node-0");
+        cluster.startNode("node-1");
+        assertThat(cluster.getNode("node-1").awaitAdmission(TIMEOUT)).isTrue();
+        waitUntil(
+                "no probe object remains",
+                () -> Stream.of(copy, cluster.getStore())
+                        .allMatch(bucket -> bucket.list(ProbeObjects.KEY_PREFIX, null)
+                                .objects()
+                                .isEmpty()));
+    }
+
+    @Test
+    void nodeOnCopyDoesNotReplaceCrashedCluster() {
+        InMemoryObjectStore copy = copyBucket();
+        appendText("node-0", "B");
+        cluster.getNode("node-0").close();
+        startNode("staging", copy, "copy");
+        awaitConflict("staging", "did not stop gracefully");
+
+        cluster.startNode("node-0");
+
+        assertThat(cluster.getNode("staging").getFailure())
+                .succeedsWithin(TIMEOUT)
+                .isInstanceOf(WrongStoreException.class);
+        assertThat(readText("node-0")).isEqualTo("AB");
+    }
+
+    @Test
+    void completeCopyOfStoppedClusterServes() {
+        cluster.getNode("node-0").drainAndClose();
+        startNode("node-0", copyBucket(), "copy");
+
+        assertThat(readText("node-0")).isEqualTo("A");
+    }
+
+    @Test
+    void copyFromSameEpochWaitsForAcceptance() {
+        InMemoryObjectStore copy = copyBucket();
+        appendText("node-0", "B");
+        cluster.getNode("node-0").drainAndClose();
+        startNode("node-0", copy, "copy");
+        awaitConflict("node-0", "the bucket is behind");
+
+        callNode("node-0", client -> client.getAdmin().acceptRestore());
+
+        assertThat(readText("node-0")).isEqualTo("A");
+    }
+
+    @Test
+    void eachRestoreInPlaceNeedsAcceptance() {
+        for (InMemoryObjectStore backup : List.of(copyBucket(), copyBucket())) {
+            appendText("node-0", "lost");
+            cluster.getNode("node-0").drainAndClose();
+            startNode("node-0", backup, "unnamed");
+            assertThatThrownBy(() -> readText("node-0")).hasMessageContaining("the bucket is behind");
+
+            callNode("node-0", client -> client.getAdmin().acceptRestore());
+
+            appendText("node-0", "C");
+            assertThat(readText("node-0")).isEqualTo("AC");
+        }
+    }
+
+    @Test
+    void secondZooKeeperIsReportedAndServesOnlyAfterFirstClusterStops() throws IOException {
+        List<Route> routes = cluster.getTopology().getRoutesList();
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", cluster.getStore(), ensemble);
+            awaitConflict("other", "through its node node-0");
+            awaitConflict("node-0", "through its node other");
+            appendText("node-0", "B");
+            assertThat(cluster.getTopology().getRoutesList()).isEqualTo(routes);
+
+            cluster.getNode("node-0").close();
+
+            assertThat(cluster.getNode("other").awaitAdmission(TIMEOUT.multipliedBy(2)))
+                    .isTrue();
+            assertThat(readText("other")).isEqualTo("AB");
+            cluster.getNode("other").close();
+        }
+    }
+
+    @Test
+    void clusterThatMissedRequestStops() throws IOException {
+        var release = new CompletableFuture<Boolean>();
+        cluster.interceptCreates(key -> {
+            if (key.startsWith(EnsembleRecords.KEY_PREFIX)) {
+                release.join();
+            }
+        });
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", cluster.getStore(), ensemble);
+            appendText("other", "B");
+
+            release.complete(true);
+
+            assertThat(cluster.getNode("node-0").getFailure())
+                    .succeedsWithin(TIMEOUT)
+                    .isInstanceOf(IdentityConflictException.class);
+            assertThat(readText("other")).isEqualTo("AB");
+            cluster.getNode("other").close();
+        }
+    }
+
+    private InMemoryObjectStore copyBucket() {
+        var copy = new InMemoryObjectStore(System::currentTimeMillis);
+        cluster.getStore().getObjects().forEach((key, content) -> copy.create(key, Unpooled.wrappedBuffer(content)));
+        return copy;
+    }
+
+    private void startNode(String nodeId, ObjectStore bucket, String bucketName) {
+        ObjectStore namedBucket = new ForwardingObjectStore(bucket) {
+            @Override
+            public String getName() {
+                return bucketName;
+            }
+        };
+        cluster.startNode(nodeId, namedBucket, cluster.getZooKeeper());
+    }
+
+    private void awaitConflict(String nodeId, String expectedText) {
+        waitUntil(
+                nodeId + " reports a conflict",
+                () -> callNode(nodeId, client -> client.getAdmin().getTopology())
+                        .getStoreConflict()
+                        .contains(expectedText));
+    }
+
+    private void appendText(String nodeId, String text) {
+        callNode(nodeId, client -> client.openWriter(segmentId).join().append(text.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private String readText(String nodeId) {
+        return callNode(nodeId, client -> client.read(segmentId, 0, 100)).toStringUtf8();
+    }
+
+    private <T> T callNode(String nodeId, Function<EpochstoreClient, CompletableFuture<T>> call) {
+        try (EpochstoreClient client =
+                EpochstoreClient.connect(cluster.getNode(nodeId).getAddress())) {
+            return call.apply(client).join();
+        }
+    }
+}
