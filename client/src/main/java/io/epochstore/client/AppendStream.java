@@ -59,6 +59,11 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
     }
 
     @Override
+    public boolean isAwaitingResponse() {
+        return attachedQueues.stream().anyMatch(ContainerAppendQueue::hasAppends);
+    }
+
+    @Override
     public void onReady() {
         blocked = !call.isReady();
         scheduleSend();

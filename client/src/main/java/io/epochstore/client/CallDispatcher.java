@@ -1,14 +1,20 @@
 package io.epochstore.client;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.epochstore.protocol.ClusterIdInterceptor;
+import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.AdminServiceGrpc;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.grpc.CallOptions;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +32,9 @@ final class CallDispatcher {
     private final EventLoop loop;
     private final NodeTransport transport;
     private final Set<PendingWork> pendingWork = new LinkedHashSet<>();
+    private final Map<String, OwnerPath> ownerPaths = new HashMap<>();
     private @Nullable String clusterId;
+    private @Nullable ClusterView cluster;
     private boolean closed;
 
     CallDispatcher(NodeTransport transport) {
@@ -38,16 +46,31 @@ final class CallDispatcher {
         return loop;
     }
 
-    /** Makes the nodes of any other cluster refuse all later calls. */
-    void setClusterId(String clusterId) {
+    /** Enables calls to owners, and makes the nodes of any other cluster refuse all later calls. */
+    void setCluster(String clusterId, ClusterView cluster) {
         this.clusterId = clusterId;
+        this.cluster = cluster;
     }
 
+    /** Starts a call on the shared connection. */
     <Q, R> NodeCall<Q, R> startCall(String address, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler) {
         return startCall(new Connection(address, Connection.SHARED_INDEX), method, handler);
     }
 
-    <Q, R> NodeCall<Q, R> startCall(Connection key, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler) {
+    /** Starts a call. One that only a container's owner serves takes that node's {@link OwnerPath}. */
+    <Q, R> NodeCall<Q, R> startCall(Connection connection, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler) {
+        if (!SegmentServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
+                && !method.equals(AdminServiceGrpc.getRunMaintenanceMethod())) {
+            return startCall(new CallTarget(connection, null), method, handler, NodeCall.Observer.NONE);
+        }
+        return ownerPaths
+                .computeIfAbsent(connection.address(), address -> new OwnerPath(this, requireNonNull(cluster), address))
+                .startCall(connection.index(), method, handler);
+    }
+
+    /** Starts a call at exactly {@code target}. */
+    <Q, R> NodeCall<Q, R> startCall(
+            CallTarget target, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler, NodeCall.Observer observer) {
         checkState(!closed, "call %s started after close", method.getFullMethodName());
         Metadata headers = new Metadata();
         // A watch learns the node's cluster from its first update instead, and can thus tell a foreign node from a
@@ -55,17 +78,38 @@ final class CallDispatcher {
         if (clusterId != null && !method.equals(RoutingServiceGrpc.getWatchRoutesMethod())) {
             headers.put(ClusterIdInterceptor.CLUSTER_ID_HEADER, clusterId);
         }
+        if (target.forwardedNodeId() != null) {
+            headers.put(Routing.FORWARD_TO_HEADER, target.forwardedNodeId());
+        }
+        Connection key = target.connection();
         return new NodeCall<>(
                 loop,
                 key.address(),
                 () -> transport.getChannel(key.address(), key.index()).newCall(method, CALL_OPTIONS),
                 headers,
-                handler);
+                handler,
+                observer);
     }
 
     /** See {@link NodeTransport#retainChannels}. */
     void retainConnections(Set<String> addresses) {
+        ownerPaths
+                .entrySet()
+                .removeIf(path ->
+                        !addresses.contains(path.getKey()) && !path.getValue().isActive());
         transport.retainChannels(addresses);
+    }
+
+    /** See {@link NodeTransport#resetChannel}. */
+    void resetConnection(Connection connection) {
+        transport.resetChannel(connection.address(), connection.index());
+    }
+
+    /** Resets {@code connection} unless a call to an owner awaits a response on it, in which case its path decides. */
+    void resetIdleConnection(Connection connection) {
+        if (ownerPaths.values().stream().noneMatch(path -> path.isAwaitingResponseOn(connection))) {
+            resetConnection(connection);
+        }
     }
 
     /** See {@link NodeTransport#registerCleanup}. */
@@ -89,6 +133,7 @@ final class CallDispatcher {
     void close() {
         closed = true;
         failPendingWork(UnavailableException.forClosedClient());
+        ownerPaths.values().forEach(OwnerPath::stopMonitoring);
         transport.close();
     }
 

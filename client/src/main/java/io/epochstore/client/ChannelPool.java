@@ -80,6 +80,14 @@ final class ChannelPool implements AutoCloseable {
         }
     }
 
+    /** Closes one connection at once, which fails its calls. */
+    void closeConnection(Connection key) {
+        ChannelEntry entry = channels.remove(key);
+        if (entry != null) {
+            entry.channel().shutdownNow();
+        }
+    }
+
     @Override
     public void close() {
         channels.values().forEach(entry -> entry.channel().shutdownNow());

@@ -72,6 +72,10 @@ final class ContainerAppendQueue {
         return stream != null && stream.isBlocked();
     }
 
+    boolean hasAppends() {
+        return !inFlight.isEmpty() || !unsent.isEmpty();
+    }
+
     void addAppend(PendingAppend append) {
         append.enqueueNanos = pipeline.getLoop().nanoTime();
         unsent.add(append);

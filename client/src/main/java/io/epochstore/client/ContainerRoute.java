@@ -4,6 +4,9 @@ import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.Route;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ContainerRoute extends Destination {
     private @Nullable Route servingRoute;
+    private @Nullable Route tentativeRoute;
     private boolean handoffPending;
 
     /** Returns whether the previous owner redirected this route, and may still acknowledge what it has accepted. */
@@ -26,7 +30,24 @@ final class ContainerRoute extends Destination {
         if (isNewer(route)) {
             handoffPending = false;
             servingRoute = route.getServing() ? route : servingRoute;
+            tentativeRoute = route.getServing() ? null : route;
             publishAddress(route.getAddress());
+        }
+    }
+
+    Optional<String> findNodeId(String address) {
+        return Stream.of(tentativeRoute, servingRoute)
+                .filter(Objects::nonNull)
+                .filter(route -> route.getAddress().equals(address))
+                .map(Route::getNodeId)
+                .findFirst();
+    }
+
+    /** Moves pending requests back to the serving route, if they wait for a silent node that has not claimed its epoch. */
+    void abandonTentativeRoute(String address) {
+        if (address.equals(getAddress()) && servingRoute != null && !address.equals(servingRoute.getAddress())) {
+            handoffPending = false;
+            publishAddress(servingRoute.getAddress());
         }
     }
 
@@ -46,6 +67,7 @@ final class ContainerRoute extends Destination {
         if (!isNewer(redirect)) {
             setAddress(servingRoute == null ? null : servingRoute.getAddress());
         } else if (!redirect.getAddress().equals(failedAddress)) {
+            tentativeRoute = redirect;
             publishAddress(redirect.getAddress());
         }
     }

@@ -15,8 +15,9 @@ final class NodeCall<Q, R> {
     private final EventLoop loop;
     private final String address;
     private final Handler<R> handler;
+    private final Observer observer;
 
-    /** Null if the call could not start, or has been cancelled. */
+    /** Null if the call could not start, has closed or has been cancelled. */
     private @Nullable ClientCall<Q, R> call;
 
     private boolean unlimitedDemand;
@@ -29,10 +30,12 @@ final class NodeCall<Q, R> {
             String address,
             Supplier<ClientCall<Q, R>> callFactory,
             Metadata headers,
-            Handler<R> handler) {
+            Handler<R> handler,
+            Observer observer) {
         this.loop = loop;
         this.address = address;
         this.handler = handler;
+        this.observer = observer;
         var listener = new EventListener();
         try {
             ClientCall<Q, R> created = callFactory.get();
@@ -60,6 +63,10 @@ final class NodeCall<Q, R> {
         return !ended && call != null && call.isReady();
     }
 
+    boolean isAwaitingResponse() {
+        return handler.isAwaitingResponse();
+    }
+
     void send(Q request) {
         if (call != null) {
             call.sendMessage(request);
@@ -76,18 +83,30 @@ final class NodeCall<Q, R> {
     /** Suppresses further events of a call that the node is about to end, which avoids a stream reset. */
     void detach() {
         ended = true;
+        observer.onEnd(this);
     }
 
     void cancel() {
-        ClientCall<Q, R> cancelled = call;
-        if (!ended && cancelled != null) {
+        ClientCall<Q, R> cancelled = ended ? null : call;
+        detach();
+        if (cancelled != null) {
             call = null;
             cancelled.cancel("cancelled by the client", null);
-            // A cancellation has no effect once the connection has closed. gRPC then frees only the responses that it
-            // delivers.
+            // A cancellation has no effect once the connection has closed. gRPC then frees only delivered responses.
             cancelled.request(Integer.MAX_VALUE);
         }
-        ended = true;
+    }
+
+    /** Cancels the call and passes {@code error} to its handler, unless the call has ended. */
+    void abort(ErrorDetail error) {
+        if (!ended) {
+            cancel();
+            handler.onClose(error);
+        }
+    }
+
+    ErrorDetail toError(Status status) {
+        return Errors.fromStatus(address, status);
     }
 
     private final class EventListener extends ClientCall.Listener<R> {
@@ -97,6 +116,7 @@ final class NodeCall<Q, R> {
                 if (unlimitedDemand && ++responseCount % DEMAND_BATCH == 0) {
                     requestResponses(DEMAND_BATCH);
                 }
+                observer.onResponse();
                 handler.onResponse(response);
             });
         }
@@ -109,8 +129,8 @@ final class NodeCall<Q, R> {
         @Override
         public void onClose(Status status, Metadata trailers) {
             dispatchEvent(() -> {
-                ended = true;
-                handler.onClose(Errors.fromStatus(address, status));
+                call = null;
+                observer.onStatus(NodeCall.this, status);
             });
         }
 
@@ -131,5 +151,23 @@ final class NodeCall<Q, R> {
         void onClose(ErrorDetail error);
 
         default void onReady() {}
+
+        /** Returns false while the call is an idle stream, whose silence says nothing about the node. */
+        default boolean isAwaitingResponse() {
+            return true;
+        }
+    }
+
+    /** Sees the events of a call before its handler does. */
+    interface Observer {
+        Observer NONE = (call, status) -> call.abort(call.toError(status));
+
+        /** Reports that gRPC has closed the call. The handler learns of it only through {@link NodeCall#abort}. */
+        void onStatus(NodeCall<?, ?> call, Status status);
+
+        default void onResponse() {}
+
+        /** Reports, at least once, that the handler expects no more events. */
+        default void onEnd(NodeCall<?, ?> call) {}
     }
 }

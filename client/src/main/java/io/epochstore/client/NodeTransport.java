@@ -43,6 +43,9 @@ public interface NodeTransport {
      */
     Channel getChannel(String address, int connectionIndex);
 
+    /** Closes one channel at once and fails its calls. The next {@link #getChannel} connects again. */
+    default void resetChannel(String address, int connectionIndex) {}
+
     /** Closes the channels to all nodes except those at {@code addresses}, once their calls have ended. */
     default void retainChannels(Set<String> addresses) {}
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps the routing table current. It watches two different nodes at once, so that the failure of one delays no route,
  * and it replaces a watch whose node is silent or disconnected from ZooKeeper. Confined to the event loop.
  */
-final class RouteWatcher {
+final class RouteWatcher implements ClusterView {
     private static final int WATCH_COUNT = 2;
 
     private final CallDispatcher dispatcher;
@@ -41,6 +41,9 @@ final class RouteWatcher {
 
     /** The addresses to watch, least recently tried first. */
     private final Set<String> candidates = new LinkedHashSet<>();
+
+    /** The addresses whose shared connection has delivered an update, and has therefore completed its handshake. */
+    private final Set<String> connectedAddresses = new HashSet<>();
 
     private NodeTransport.Timer connectTimer = NodeTransport.Timer.NONE;
     private @Nullable RoutingTable table;
@@ -78,6 +81,27 @@ final class RouteWatcher {
     /** See {@link ClusterOutage#setReplacementListener}. */
     void setReplacementListener(Consumer<UnavailableException> listener) {
         outage.setReplacementListener(listener);
+    }
+
+    @Override
+    public Optional<String> findNodeId(String address) {
+        return requireNonNull(table)
+                .streamRoutes()
+                .flatMap(route -> route.findNodeId(address).stream())
+                .findFirst();
+    }
+
+    @Override
+    public List<String> getResponsiveAddresses() {
+        return watches.stream()
+                .filter(watch -> watch.responsive)
+                .map(watch -> requireNonNull(watch.address))
+                .toList();
+    }
+
+    @Override
+    public void abandonTentativeRoutes(String address) {
+        requireNonNull(table).streamRoutes().forEach(route -> route.abandonTentativeRoute(address));
     }
 
     private void failConnection() {
@@ -119,6 +143,7 @@ final class RouteWatcher {
         candidates.clear();
         candidates.addAll(added);
         candidates.addAll(previous);
+        connectedAddresses.retainAll(known);
         dispatcher.retainConnections(known);
         watches.forEach(Watch::connectIfIdle);
     }
@@ -132,6 +157,8 @@ final class RouteWatcher {
         private final WatchTimeout timeout = new WatchTimeout();
         private NodeTransport.Timer reconnectTimer = NodeTransport.Timer.NONE;
         private @Nullable String address;
+        private boolean responsive;
+        private boolean stale;
         private @Nullable NodeCall<WatchRoutesRequest, RoutingUpdate> call;
 
         /** Connects to the first candidate without a watch. If there is none, waits for the candidates to change. */
@@ -160,13 +187,15 @@ final class RouteWatcher {
             }
             call = null;
             address = null;
+            responsive = false;
+            stale = false;
         }
 
         @Override
         public void onResponse(RoutingUpdate update) {
             if (table == null) {
                 table = new RoutingTable(update.getClusterId(), update.getContainerCount());
-                dispatcher.setClusterId(update.getClusterId());
+                dispatcher.setCluster(update.getClusterId(), RouteWatcher.this);
                 connectTimer.cancel();
             }
             RoutingTable routes = table;
@@ -178,6 +207,9 @@ final class RouteWatcher {
             requireNonNull(call).requestResponses(1);
             timeout.recordUpdate();
             outage.recordUpdate();
+            responsive = true;
+            stale = update.getStale();
+            connectedAddresses.add(requireNonNull(address));
             if (!update.getStale()) {
                 backoff.recordSuccess();
                 scheduleReconnect(timeout.getDuration());
@@ -208,12 +240,20 @@ final class RouteWatcher {
             scheduleReconnect(backoff.recordFailure(loop));
         }
 
+        private void recordTimeout(String silentAddress) {
+            timeout.recordTimeout();
+            recordWatchFailure(silentAddress, "no routing update from " + silentAddress);
+            // After a partition, TCP's retransmission backoff keeps a connection silent for up to as long again.
+            if (!stale && connectedAddresses.remove(silentAddress)) {
+                dispatcher.resetIdleConnection(new Connection(silentAddress, Connection.SHARED_INDEX));
+            }
+        }
+
         private void scheduleReconnect(Duration delay) {
             reconnectTimer.cancel();
             reconnectTimer = loop.schedule(delay, () -> {
                 if (call != null) {
-                    timeout.recordTimeout();
-                    recordWatchFailure(requireNonNull(address), "no routing update from " + address);
+                    recordTimeout(requireNonNull(address));
                 }
                 disconnect();
                 connectIfIdle();

@@ -54,6 +54,10 @@ final class RoutingTable {
         return routes.get(Routing.getContainerOfName(name, routes.size()));
     }
 
+    Stream<ContainerRoute> streamRoutes() {
+        return routes.stream();
+    }
+
     /** Returns the address of every container that has one. Loop only. */
     List<String> getOwnerAddresses() {
         return routes.stream()

@@ -82,6 +82,11 @@ final class SystemTransport implements NodeTransport {
     }
 
     @Override
+    public void resetChannel(String address, int connectionIndex) {
+        channels.closeConnection(new Connection(address, connectionIndex));
+    }
+
+    @Override
     public void retainChannels(Set<String> addresses) {
         channels.retainConnections(addresses);
     }

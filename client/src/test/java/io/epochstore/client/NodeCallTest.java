@@ -37,7 +37,12 @@ class NodeCallTest {
                     .build();
             var loop = new EventLoop(new SystemTransport(new ClientConfig(List.of(node.getAddress()))), events::add);
             var call = new NodeCall<>(
-                    loop, node.getAddress(), () -> createObservedCall(channel), new Metadata(), new Recorder());
+                    loop,
+                    node.getAddress(),
+                    () -> createObservedCall(channel),
+                    new Metadata(),
+                    new Recorder(),
+                    NodeCall.Observer.NONE);
             call.sendLast(ReadRequest.getDefaultInstance());
             node.reads.take().complete(ReadResponse.newBuilder().setOffset(1).build());
             assertThat(channel.shutdown().awaitTermination(30, TimeUnit.SECONDS))

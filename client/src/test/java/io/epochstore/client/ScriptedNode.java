@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.ClusterIdInterceptor;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AdminResponse;
 import io.epochstore.protocol.v1.AdminServiceGrpc.AdminServiceImplBase;
 import io.epochstore.protocol.v1.AppendHeader;
@@ -20,10 +21,14 @@ import io.epochstore.protocol.v1.ListSegmentsRequest;
 import io.epochstore.protocol.v1.ListSegmentsResponse;
 import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
+import io.epochstore.protocol.v1.PingRequest;
+import io.epochstore.protocol.v1.PingResponse;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.RemoveWriterRequest;
 import io.epochstore.protocol.v1.RemoveWriterResponse;
+import io.epochstore.protocol.v1.ReportUnusableNodeRequest;
+import io.epochstore.protocol.v1.ReportUnusableNodeResponse;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.RoutingServiceGrpc.RoutingServiceImplBase;
 import io.epochstore.protocol.v1.RoutingUpdate;
@@ -34,7 +39,11 @@ import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.TruncateSegmentRequest;
 import io.epochstore.protocol.v1.WatchRoutesRequest;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -45,7 +54,9 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -63,6 +74,13 @@ final class ScriptedNode implements AutoCloseable {
     final BlockingQueue<Exchange<ListSegmentsRequest, ListSegmentsResponse>> lists = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<ReadRequest, ReadResponse>> reads = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<SubscribeRequest, SubscribeResponse>> subscribes = new LinkedBlockingQueue<>();
+    final BlockingQueue<ReportUnusableNodeRequest> reports = new LinkedBlockingQueue<>();
+
+    /** The ids of the nodes whose forwarded calls this node accepts. It queues them as it does its own. */
+    final Set<String> reachablePeerIds = ConcurrentHashMap.newKeySet();
+
+    /** The status with which each new call ends at once, unless it is {@code OK}. */
+    volatile Status callStatus = Status.OK;
 
     private final List<Exchange<WatchRoutesRequest, RoutingUpdate>> watches = new ArrayList<>();
     private final RoutingUpdate.Builder routes = RoutingUpdate.newBuilder().setContainerCount(CONTAINER_COUNT);
@@ -76,6 +94,7 @@ final class ScriptedNode implements AutoCloseable {
                 .addService(new AdminService())
                 .addService(new SegmentService())
                 .intercept(new ClusterIdInterceptor(clusterId))
+                .intercept(new RefusalInterceptor())
                 .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
                 .build()
                 .start();
@@ -86,11 +105,16 @@ final class ScriptedNode implements AutoCloseable {
                 .toString();
     }
 
+    String getNodeId() {
+        return "node-" + server.getPort();
+    }
+
     Route createRoute(int containerId, long epoch, boolean serving) {
         return Route.newBuilder()
                 .setContainerId(containerId)
                 .setEpoch(epoch)
                 .setServing(serving)
+                .setNodeId(getNodeId())
                 .setAddress(getAddress())
                 .build();
     }
@@ -211,7 +235,29 @@ final class ScriptedNode implements AutoCloseable {
         }
     }
 
+    private final class RefusalInterceptor implements ServerInterceptor {
+        @Override
+        public <Q, R> ServerCall.Listener<Q> interceptCall(
+                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            String peerId = headers.get(Routing.FORWARD_TO_HEADER);
+            Status status = peerId == null || reachablePeerIds.contains(peerId) ? callStatus : Status.UNAVAILABLE;
+            if (status.isOk()) {
+                return next.startCall(call, headers);
+            }
+            call.close(status, new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
+    }
+
     private final class RoutingService extends RoutingServiceImplBase {
+        @Override
+        public void reportUnusableNode(
+                ReportUnusableNodeRequest request, StreamObserver<ReportUnusableNodeResponse> responses) {
+            reports.add(request);
+            new Exchange<>(request, ignoreCancellation(responses))
+                    .complete(ReportUnusableNodeResponse.getDefaultInstance());
+        }
+
         @Override
         public void watchRoutes(WatchRoutesRequest request, StreamObserver<RoutingUpdate> responses) {
             synchronized (ScriptedNode.this) {
@@ -229,6 +275,11 @@ final class ScriptedNode implements AutoCloseable {
     }
 
     private final class SegmentService extends SegmentServiceImplBase {
+        @Override
+        public void ping(PingRequest request, StreamObserver<PingResponse> responses) {
+            new Exchange<>(request, ignoreCancellation(responses)).complete(PingResponse.getDefaultInstance());
+        }
+
         @Override
         public void createSegment(CreateSegmentRequest request, StreamObserver<SegmentResponse> responses) {
             queueRequests(creates, responses).onNext(request);

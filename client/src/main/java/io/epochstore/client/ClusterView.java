@@ -1,0 +1,16 @@
+package io.epochstore.client;
+
+import java.util.List;
+import java.util.Optional;
+
+/** What an {@link OwnerPath} needs to know of the cluster. Confined to the event loop. */
+interface ClusterView {
+    /** Returns the id of the node at {@code address}, if a route leads there. */
+    Optional<String> findNodeId(String address);
+
+    /** Returns the addresses of the nodes that currently send routing updates. */
+    List<String> getResponsiveAddresses();
+
+    /** Restores the serving route of each container that the node at {@code address} has yet to claim. */
+    void abandonTentativeRoutes(String address);
+}

@@ -1,0 +1,264 @@
+package io.epochstore.client;
+
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.ReportUnusableNodeRequest;
+import io.epochstore.protocol.v1.ReportUnusableNodeRequest.Cause;
+import io.epochstore.protocol.v1.RoutingServiceGrpc;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries the calls to one owner, directly or through a relay: another node that forwards them. Confined to the event loop.
+ *
+ * <p>When a call fails or a connection stalls, a ping on a new connection decides:
+ *
+ * <ul>
+ *   <li>If the owner accepts it, calls go directly, and stalled connections are replaced.
+ *   <li>Otherwise the owner is reported to another node, which becomes the relay once a ping through it succeeds. A dead
+ *       or paused owner thus never causes forwarding. The check repeats every second while there are calls.
+ * </ul>
+ */
+final class OwnerPath {
+    private static final Logger LOG = LoggerFactory.getLogger(OwnerPath.class);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final long TICKS_PER_CHECK =
+            ProtocolLimits.UNUSABLE_NODE_REPORT_MILLIS / ConnectionMonitor.TICK.toMillis();
+
+    /** Longer than the backoff between two attempts of a call. */
+    private static final int MAX_IDLE_TICKS = 4;
+
+    private final CallDispatcher dispatcher;
+    private final ClusterView cluster;
+    private final String address;
+    private final Map<Integer, ConnectionMonitor> monitors = new TreeMap<>();
+    private final ProbeCall directProbe;
+    private final ProbeCall relayProbe;
+    private final ProbeCall report;
+
+    /** Calls that were denied access. They fail permanently, unless the owner refuses credentials that another node accepts. */
+    private final List<Denial> denials = new ArrayList<>();
+
+    private NodeTransport.@Nullable Timer tickTimer;
+    private long tickCount;
+    private int idleTicks;
+    private int probeTimeoutCount;
+    private int peerIndex;
+    private boolean callFailed;
+
+    /** Why the last direct probe failed, or null if it did not. */
+    private @Nullable Cause cause;
+
+    /** The shared connection to the relay, or null if calls go directly. */
+    private @Nullable CallTarget relay;
+
+    OwnerPath(CallDispatcher dispatcher, ClusterView cluster, String address) {
+        this.dispatcher = dispatcher;
+        this.cluster = cluster;
+        this.address = address;
+        this.peerIndex = dispatcher.getLoop().getRandom().nextInt();
+        this.directProbe = new ProbeCall(dispatcher, PROBE_TIMEOUT);
+        this.relayProbe = new ProbeCall(dispatcher, PROBE_TIMEOUT);
+        this.report = new ProbeCall(dispatcher, PROBE_TIMEOUT);
+    }
+
+    <Q, R> NodeCall<Q, R> startCall(int connectionIndex, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler) {
+        ConnectionMonitor monitor = monitors.computeIfAbsent(connectionIndex, this::createMonitor);
+        NodeCall<Q, R> call = dispatcher.startCall(monitor.getTarget(), method, handler, monitor);
+        monitor.addCall(call);
+        idleTicks = 0;
+        scheduleTick();
+        return call;
+    }
+
+    boolean isActive() {
+        return tickTimer != null;
+    }
+
+    boolean isAwaitingResponseOn(Connection connection) {
+        return monitors.values().stream()
+                .anyMatch(
+                        monitor -> monitor.getTarget().connection().equals(connection) && monitor.isAwaitingResponse());
+    }
+
+    /** Cancels the timer and the probes. The next call starts them again. */
+    void stopMonitoring() {
+        if (tickTimer != null) {
+            tickTimer.cancel();
+            tickTimer = null;
+        }
+        List.of(directProbe, relayProbe, report).forEach(ProbeCall::cancel);
+        monitors.values().forEach(ConnectionMonitor::cancelPing);
+    }
+
+    private ConnectionMonitor createMonitor(int connectionIndex) {
+        CallTarget target = relay == null
+                ? CallTarget.ofNode(address, connectionIndex)
+                : new CallTarget(
+                        new Connection(relay.connection().address(), connectionIndex), relay.forwardedNodeId());
+        return new ConnectionMonitor(dispatcher, target, this::onCallFailure);
+    }
+
+    private void onCallFailure(NodeCall<?, ?> call, Status status) {
+        callFailed = true;
+        ErrorDetail error = call.toError(status);
+        if (error.getReason() != ErrorReason.ACCESS_DENIED) {
+            call.abort(error);
+            return;
+        }
+        denials.add(new Denial(call, error));
+        if (cause == null) {
+            probeOwner();
+        }
+    }
+
+    private void scheduleTick() {
+        if (tickTimer == null) {
+            tickTimer = dispatcher.getLoop().schedule(ConnectionMonitor.TICK, this::onTick);
+        }
+    }
+
+    private void onTick() {
+        tickTimer = null;
+        scheduleTick();
+        monitors.values().forEach(ConnectionMonitor::onTick);
+        boolean awaited =
+                !denials.isEmpty() || monitors.values().stream().anyMatch(ConnectionMonitor::isAwaitingResponse);
+        idleTicks = awaited ? 0 : Math.min(idleTicks + 1, MAX_IDLE_TICKS);
+        if (idleTicks == MAX_IDLE_TICKS) {
+            cause = null;
+            if (monitors.values().stream().noneMatch(ConnectionMonitor::hasCalls)) {
+                stopMonitoring();
+            }
+        } else if (++tickCount % TICKS_PER_CHECK == 0 && (relay != null || cause != null || isFailing())) {
+            probeOwner();
+            reportOwner();
+        }
+    }
+
+    /** Returns whether the current path has had a failure since the last successful probe, or has a stalled connection. */
+    private boolean isFailing() {
+        return callFailed || monitors.values().stream().anyMatch(ConnectionMonitor::isStalled);
+    }
+
+    private void probeOwner() {
+        if (!directProbe.isPending()) {
+            directProbe.sendPing(CallTarget.ofNode(address, Connection.PROBE_INDEX), this::onDirectProbeResult);
+        }
+    }
+
+    private void onDirectProbeResult(Status.Code code) {
+        boolean timedOut = code == Status.Code.DEADLINE_EXCEEDED;
+        // A silent connection gets a second probe, since its handshake may only be slow.
+        if (ProbeCall.isAccepted(code) || (timedOut && ++probeTimeoutCount % 2 == 0)) {
+            probeTimeoutCount = 0;
+            dispatcher.resetConnection(new Connection(address, Connection.PROBE_INDEX));
+        }
+        if (ProbeCall.isAccepted(code)) {
+            // A denial by the relay, or from before the owner learned the credentials, does not recur.
+            resolveDenials(/* permanent= */ relay == null && cause == null);
+            cause = null;
+            relayProbe.cancel();
+            usePath(null);
+            return;
+        }
+        boolean firstFailure = cause == null;
+        cause = ProbeCall.isDenied(code) ? Cause.ACCESS_DENIED : timedOut ? Cause.SILENT : Cause.UNREACHABLE;
+        if (firstFailure) {
+            reportOwner();
+        }
+    }
+
+    private void reportOwner() {
+        if (cause == null || report.isPending()) {
+            return;
+        }
+        Optional<String> nodeId = cluster.findNodeId(address);
+        List<String> peers = cluster.getResponsiveAddresses().stream()
+                .filter(peer -> !peer.equals(address))
+                .toList();
+        if (nodeId.isEmpty() || peers.isEmpty()) {
+            resolveDenials(/* permanent= */ true);
+            return;
+        }
+        var peer = new Connection(peers.get(Math.floorMod(peerIndex, peers.size())), Connection.SHARED_INDEX);
+        report.sendRequest(
+                new CallTarget(peer, null),
+                RoutingServiceGrpc.getReportUnusableNodeMethod(),
+                ReportUnusableNodeRequest.newBuilder()
+                        .setNodeId(nodeId.get())
+                        .setCause(cause)
+                        .build(),
+                code -> onReportResult(new CallTarget(peer, nodeId.get()), code));
+    }
+
+    private void onReportResult(CallTarget candidate, Status.Code code) {
+        if (!ProbeCall.isAccepted(code)) {
+            peerIndex++;
+            resolveDenials(/* permanent= */ ProbeCall.isDenied(code));
+        } else if (cause != null && isFailing() && !relayProbe.isPending()) {
+            relayProbe.sendPing(candidate, result -> onRelayProbeResult(candidate, result));
+        }
+    }
+
+    private void onRelayProbeResult(CallTarget candidate, Status.Code code) {
+        if (code == Status.Code.OK) {
+            resolveDenials(/* permanent= */ candidate.equals(relay));
+            usePath(candidate);
+        } else {
+            peerIndex++;
+            resolveDenials(/* permanent= */ false);
+            cluster.abandonTentativeRoutes(address);
+        }
+    }
+
+    /** Moves all calls to the path on which a probe has just succeeded. They end as if their connection had failed. */
+    private void usePath(@Nullable CallTarget newRelay) {
+        callFailed = false;
+        ErrorDetail error = Errors.createError(
+                ErrorReason.OUTCOME_UNKNOWN, "call to %s was moved to another connection".formatted(address));
+        List<ConnectionMonitor> previous = List.copyOf(monitors.values());
+        List<ConnectionMonitor> stalled =
+                previous.stream().filter(ConnectionMonitor::isStalled).toList();
+        stalled.forEach(
+                monitor -> dispatcher.resetConnection(monitor.getTarget().connection()));
+        if (Objects.equals(newRelay, relay)) {
+            stalled.forEach(monitor -> monitor.onReplacement(error));
+            return;
+        }
+        if (newRelay == null) {
+            LOG.info("Calls to {} go directly again", address);
+        } else {
+            LOG.warn(
+                    "Node {} is unusable ({}); {} forwards its calls",
+                    address,
+                    cause,
+                    newRelay.connection().address());
+        }
+        relay = newRelay;
+        monitors.clear();
+        previous.forEach(monitor -> monitor.abortCalls(error));
+    }
+
+    private void resolveDenials(boolean permanent) {
+        List<Denial> resolved = List.copyOf(denials);
+        denials.clear();
+        for (Denial denial : resolved) {
+            ErrorReason reason = permanent ? ErrorReason.ACCESS_DENIED : ErrorReason.NOT_OWNER;
+            denial.call().abort(Errors.createError(reason, denial.error().getMessage()));
+        }
+    }
+
+    private record Denial(NodeCall<?, ?> call, ErrorDetail error) {}
+}

@@ -1,0 +1,152 @@
+package io.epochstore.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.ReportUnusableNodeRequest.Cause;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** How calls reach an owner that this client cannot use. Node C owns container 0, and only node A can forward to it. */
+class OwnerPathTest extends ScriptedClusterFixture {
+    private String ownerId;
+
+    @BeforeEach
+    void leaveOneRelay() {
+        ownerId = nodeC.getNodeId();
+        nodeB.close();
+        nodeA.reachablePeerIds.add(ownerId);
+    }
+
+    @Test
+    void forwardsCallsToSilentOwnerUntilItResponds() throws Exception {
+        try (var proxy = new SilencingProxy(nodeC)) {
+            SegmentWriter writer = openWriterAt(proxy.getAddress());
+            proxy.setNewConnectionsSilent(true);
+            proxy.silenceOpenConnections();
+
+            var results = submitAppends(writer, 2);
+            Subscription subscription = client.subscribe(SEGMENT_ID, 7, (offset, data) -> {});
+
+            nodeA.takeAppends(2).get(0).acknowledge(1);
+            assertReported(Cause.SILENT);
+            assertThat(results.get(0).join().offset()).isOne();
+            assertThat(nodeA.subscribes.take().request().getStarts(0).getOffset())
+                    .isEqualTo(7);
+
+            proxy.setNewConnectionsSilent(false);
+
+            nodeC.takeAppend().acknowledge(2);
+            assertThat(results.get(1).join()).isEqualTo(new AppendResult(2, 2));
+            assertThat(nodeC.subscribes.take().request().getStarts(0).getOffset())
+                    .isEqualTo(7);
+            assertThat(subscription.getCompletion()).isNotDone();
+        }
+    }
+
+    @Test
+    void forwardsCallsToOwnerThatRefusesConnections() throws Exception {
+        SegmentWriter writer = openWriterAt(nodeC.getAddress());
+        nodeC.close();
+
+        assertAppendArrives(writer, nodeA);
+        assertReported(Cause.UNREACHABLE);
+    }
+
+    @Test
+    void forwardsCallsToOwnerThatLacksTheCredentials() throws Exception {
+        SegmentWriter writer = openWriterAt(nodeC.getAddress());
+        nodeC.callStatus = Status.UNAUTHENTICATED;
+
+        assertAppendArrives(writer, nodeA);
+        assertReported(Cause.ACCESS_DENIED);
+
+        var truncation = client.truncateSegment(SEGMENT_ID, 1);
+        nodeA.truncations.take().fail(Status.PERMISSION_DENIED);
+        assertRefused(truncation, ErrorReason.ACCESS_DENIED);
+    }
+
+    @Test
+    void denialIsPermanentIfEveryNodeRefusesTheCredentials() throws Exception {
+        openWriterAt(nodeC.getAddress());
+        nodes.forEach(node -> node.callStatus = Status.UNAUTHENTICATED);
+
+        assertRefused(client.truncateSegment(SEGMENT_ID, 1), ErrorReason.ACCESS_DENIED);
+        assertThatThrownBy(() -> reconnectClient(createConfig())).isInstanceOf(RequestRefusedException.class);
+    }
+
+    @Test
+    void denialIsPermanentIfTheOwnerAcceptsTheCredentials() throws Exception {
+        var truncation = client.truncateSegment(SEGMENT_ID, 1);
+
+        nodeA.truncations.take().fail(Status.PERMISSION_DENIED);
+
+        assertRefused(truncation, ErrorReason.ACCESS_DENIED);
+    }
+
+    @Test
+    void connectSkipsBootstrapNodeThatLacksTheCredentials() throws Exception {
+        try (var otherNode = new ScriptedNode("cluster")) {
+            otherNode.callStatus = Status.UNAUTHENTICATED;
+            nodeC.callStatus = Status.UNAUTHENTICATED;
+
+            reconnectClient(new ClientConfig(List.of(otherNode.getAddress(), nodeC.getAddress(), nodeA.getAddress())));
+
+            assertThat(client.getContainerCount()).isEqualTo(ScriptedNode.CONTAINER_COUNT);
+        }
+    }
+
+    @Test
+    void replacesStalledConnectionWithoutReport() throws Exception {
+        try (var proxy = new SilencingProxy(nodeC)) {
+            SegmentWriter writer = openWriterAt(proxy.getAddress());
+            proxy.silenceOpenConnections();
+
+            assertAppendArrives(writer, nodeC);
+            assertThat(nodeA.reports).isEmpty();
+        }
+    }
+
+    @Test
+    void returnsToServingRouteIfNoNodeReachesTheHandoffTarget() throws Exception {
+        try (var proxy = new SilencingProxy(nodeC)) {
+            proxy.setNewConnectionsSilent(true);
+            nodeA.reachablePeerIds.clear();
+            var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+
+            nodeA.takeAppend()
+                    .redirect(nodeC.createRoute(0, 2, false).toBuilder()
+                            .setAddress(proxy.getAddress())
+                            .build());
+
+            nodeA.takeAppend().acknowledge(5);
+            assertThat(result.join().offset()).isEqualTo(5);
+        }
+    }
+
+    /** The request timeout is below the 30 s after which gRPC's keepalive closes a silent connection. */
+    private SegmentWriter openWriterAt(String ownerAddress) throws InterruptedException {
+        publishRoute(nodeC.createRoute(0, 2, true).toBuilder()
+                .setAddress(ownerAddress)
+                .build());
+        reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(25)));
+        return openWriter(nodeC, SEGMENT_ID);
+    }
+
+    private static void assertAppendArrives(SegmentWriter writer, ScriptedNode receiver) throws InterruptedException {
+        var result = writer.append(PAYLOAD);
+        receiver.takeAppend().acknowledge(5);
+        assertThat(result.join().offset()).isEqualTo(5);
+    }
+
+    private void assertReported(Cause expectedCause) {
+        assertThat(nodeA.reports).isNotEmpty().allSatisfy(report -> {
+            assertThat(report.getNodeId()).isEqualTo(ownerId);
+            assertThat(report.getCause()).isEqualTo(expectedCause);
+        });
+    }
+}
