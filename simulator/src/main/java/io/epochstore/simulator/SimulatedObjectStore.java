@@ -103,7 +103,7 @@ public final class SimulatedObjectStore {
     /** One request in flight. */
     private final class Exchange<T> {
         private final StoreRequest request;
-        private final StoreFault fault;
+        private StoreFault fault;
         private final Function<StoreFault, T> effect;
         private final Duration requestLatency;
         private final Duration responseLatency;
@@ -124,6 +124,11 @@ public final class SimulatedObjectStore {
             return response;
         }
 
+        private void receiveWithFault(StoreFault decidedFault) {
+            fault = decidedFault;
+            receive();
+        }
+
         private void receive() {
             switch (fault) {
                 case StoreFault.None(),
@@ -135,6 +140,8 @@ public final class SimulatedObjectStore {
                     execute();
                     fail(Kind.TRANSIENT);
                 }
+                case StoreFault.Defer(CompletableFuture<StoreFault> outcome) ->
+                    Futures.addCallback(outcome, this::receiveWithFault, simulation::reportDefect);
                 case StoreFault.Delay(Duration delay) -> simulation.schedule(delay, () -> respond(execute()));
                 case StoreFault.Hold(CompletableFuture<?> release) ->
                     Futures.addListener(release, () -> respond(execute()));

@@ -15,6 +15,9 @@ public sealed interface StoreFault {
     /** The request executes, but the caller gets a transient failure. */
     record LoseResponse() implements StoreFault {}
 
+    /** The request waits until {@code outcome} completes, and then has that fault. */
+    record Defer(CompletableFuture<StoreFault> outcome) implements StoreFault {}
+
     /** The request executes and is answered after an additional {@code delay}. */
     record Delay(Duration delay) implements StoreFault {}
 

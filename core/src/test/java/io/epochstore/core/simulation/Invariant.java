@@ -1,10 +1,10 @@
 package io.epochstore.core.simulation;
 
-import com.google.errorprone.annotations.FormatMethod;
+import io.epochstore.simulator.NamedInvariant;
 import java.util.List;
 
 /** One guarantee of the container, checked against the history of a run. */
-interface Invariant {
+interface Invariant extends NamedInvariant<History> {
     static List<Invariant> listInvariants() {
         return List.of(
                 new AcknowledgedAppendsAreDurable(),
@@ -17,15 +17,5 @@ interface Invariant {
                 new SegmentsAreCreatedOnce(),
                 new WritersAreRemembered(),
                 new MemoryIsReleased());
-    }
-
-    /** Throws an {@link AssertionError} if {@code history} violates this invariant. */
-    void checkHistory(History history);
-
-    @FormatMethod
-    default void require(boolean condition, String template, Object... arguments) {
-        if (!condition) {
-            throw new AssertionError(getClass().getSimpleName() + ": " + template.formatted(arguments));
-        }
     }
 }

@@ -1,0 +1,91 @@
+package io.epochstore.server.simulation;
+
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.server.simulation.History.Failover;
+import io.epochstore.simulator.Simulation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows the assignment in ZooKeeper, and records each failover. */
+final class AssignmentObserver {
+    private static final Logger LOG = LoggerFactory.getLogger(AssignmentObserver.class);
+
+    private final Simulation simulation;
+    private final History history;
+    private final Map<Long, String> hostsByIncarnation = new HashMap<>();
+    private Assignment assignment = Assignment.getDefaultInstance();
+
+    AssignmentObserver(Simulation simulation, History history) {
+        this.simulation = simulation;
+        this.history = history;
+    }
+
+    Assignment getAssignment() {
+        return assignment;
+    }
+
+    /** Returns the host of a member that was ever admitted, or else an empty string. */
+    String getHost(long incarnation) {
+        return hostsByIncarnation.getOrDefault(incarnation, "");
+    }
+
+    List<Long> getLiveMembers() {
+        return assignment.getMembersList().stream()
+                .filter(MemberEntry::getLive)
+                .map(entry -> entry.getMember().getIncarnation())
+                .toList();
+    }
+
+    void onWrite(String path, ByteString data) {
+        if (!path.endsWith("/assignment")) {
+            return;
+        }
+        Assignment previous = assignment;
+        Set<Long> failedMembers = new TreeSet<>(getLiveMembers());
+        try {
+            assignment = Assignment.parseFrom(data);
+        } catch (InvalidProtocolBufferException failure) {
+            throw new AssertionError("the assignment is malformed", failure);
+        }
+        for (MemberEntry entry : assignment.getMembersList()) {
+            Member member = entry.getMember();
+            hostsByIncarnation.put(
+                    member.getIncarnation(),
+                    HostAndPort.fromString(member.getPeerAddress()).getHost());
+        }
+        getLiveMembers().forEach(failedMembers::remove);
+        for (int containerId = 0; containerId < previous.getContainersCount(); containerId++) {
+            ContainerEntry entry = previous.getContainers(containerId);
+            long owner = assignment.getContainers(containerId).getOwner();
+            if (entry.getOwner() != 0 && owner != entry.getOwner() && owner != entry.getTarget()) {
+                failedMembers.add(entry.getOwner());
+            }
+        }
+        failedMembers.forEach(member -> history.addEvent(new Failover(getHost(member), simulation.getElapsedTime())));
+        LOG.info("{}", this);
+    }
+
+    @Override
+    public String toString() {
+        return "controller " + getHost(assignment.getController())
+                + ", live " + Lists.transform(getLiveMembers(), this::getHost)
+                + ", containers " + Lists.transform(assignment.getContainersList(), this::describeContainer);
+    }
+
+    private String describeContainer(ContainerEntry entry) {
+        return getHost(entry.getOwner()) + "@" + entry.getEpoch() + (entry.getServing() ? "" : " opening")
+                + (entry.getTarget() == 0 ? "" : " to " + getHost(entry.getTarget()));
+    }
+}

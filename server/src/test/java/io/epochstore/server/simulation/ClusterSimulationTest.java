@@ -1,0 +1,46 @@
+package io.epochstore.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.server.simulation.History.Append;
+import io.epochstore.simulator.SeedRunner;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** To run other seeds, or to replay one: {@code -Dsimulation.firstSeed=N -Dsimulation.clusterSeedCount=M}. */
+class ClusterSimulationTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
+    private static final long SEED_COUNT = Long.getLong("simulation.clusterSeedCount", 40);
+
+    @Test
+    void invariantsHoldUnderFaults() {
+        var acknowledgementCount = new LongAdder();
+
+        SeedRunner.assertNoFailures(SeedRunner.findFailures(
+                "seed", LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT), seed -> {
+                    History history = ClusterSimulation.runSeed(seed).history();
+                    Invariant.checkAll(history);
+                    acknowledgementCount.add(history.getEvents(Append.class).stream()
+                            .filter(Append::isAcknowledged)
+                            .count());
+                }));
+
+        System.out.printf("%,d seeds acknowledged %,d appends%n", SEED_COUNT, acknowledgementCount.sum());
+        assertThat(acknowledgementCount.sum()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 6, 16})
+    void seedReplaysExactly(long seed) {
+        ClusterSimulation.Result first = ClusterSimulation.runSeed(seed);
+        ClusterSimulation.Result second = ClusterSimulation.runSeed(seed);
+
+        assertThat(second.fingerprint()).isEqualTo(first.fingerprint());
+        assertThat(second.history().getCalls())
+                .isNotEmpty()
+                .hasToString(first.history().getCalls().toString());
+    }
+}

@@ -1,0 +1,31 @@
+package io.epochstore.server.simulation;
+
+import com.google.common.collect.Iterables;
+import io.epochstore.server.simulation.History.Append;
+import io.epochstore.server.simulation.History.Call;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+
+/** An append ends within its timeout whatever fails. Every other call and every blocked task ends after the faults do. */
+final class EveryCallGetsAResult implements Invariant {
+    @Override
+    public void checkHistory(History history) {
+        List<Call<?>> pendingCalls = history.getCalls().stream()
+                .filter(call -> call.endTime == null)
+                .sorted(Comparator.comparing(call -> call.kind))
+                .toList();
+        require(
+                pendingCalls.isEmpty(),
+                "%d calls have no result: %s",
+                pendingCalls.size(),
+                Iterables.limit(pendingCalls, 3));
+        // The client checks the age of its appends ten times in a timeout.
+        Duration limit =
+                history.getRequestTimeout().multipliedBy(11).dividedBy(10).plusMillis(100);
+        for (Append append : history.getEvents(Append.class)) {
+            Call<?> call = append.call();
+            require(call == null || call.getDuration().compareTo(limit) <= 0, "%s exceeds its timeout", call);
+        }
+    }
+}

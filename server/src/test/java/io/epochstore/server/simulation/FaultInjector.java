@@ -1,0 +1,238 @@
+package io.epochstore.server.simulation;
+
+import static io.epochstore.server.simulation.SimulatedCluster.STORE_HOST;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Multiset;
+import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
+import io.epochstore.runtime.Cancellable;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.simulation.History.Fault;
+import io.epochstore.simulator.RandomChoices;
+import io.epochstore.simulator.SimulatedProcess;
+import io.epochstore.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts and ends faults, and restarts each node that exits, as a service manager does. */
+final class FaultInjector {
+    private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+    private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
+
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+    private final SimulatedNetwork network;
+    private final SimulatedZooKeeper zooKeeper;
+    private final AssignmentObserver assignments;
+    private final Workload workload;
+    private final History history;
+    private final RandomChoices choices;
+    private final StoreFaults storeFaults;
+    private final List<String> allHosts;
+    private final Multiset<String> stoppedHosts = HashMultiset.create();
+    private final List<SimulatedZooKeeper.Snapshot> snapshots = new ArrayList<>();
+    private int duplicateCount;
+
+    FaultInjector(Simulation simulation, SimulatedCluster cluster, Workload workload, History history) {
+        this.simulation = simulation;
+        this.cluster = cluster;
+        this.network = cluster.getNetwork();
+        this.zooKeeper = cluster.getZooKeeper();
+        this.assignments = cluster.getAssignments();
+        this.workload = workload;
+        this.history = history;
+        this.choices = new RandomChoices(simulation.newRandom());
+        this.storeFaults = new StoreFaults(network);
+        this.allHosts = ImmutableList.<String>builder()
+                .addAll(cluster.getNodeHosts())
+                .addAll(workload.getClientHosts())
+                .add(SimulatedZooKeeper.HOST, STORE_HOST)
+                .build();
+        cluster.getStore().setFaultInjector(storeFaults::chooseFault);
+        repeatAction(SUPERVISION_INTERVAL, () -> {
+            snapshots.add(zooKeeper.takeSnapshot());
+            cluster.getNodeHosts().forEach(this::restartIfExited);
+        });
+    }
+
+    /** Starts a fault that ends after {@code duration}. */
+    void injectFault(FaultKind kind, Duration duration) {
+        String controller = assignments.getHost(assignments.getAssignment().getController());
+        String victim = kind == FaultKind.CRASH_WITH_CONTROLLER_WITHOUT_ZOOKEEPER
+                        || !cluster.getNodeHosts().contains(controller)
+                        || choices.drawOneIn(2)
+                ? drawOtherNode(controller)
+                : controller;
+        LOG.info("{} of {} starts", kind, victim);
+        List<String> faultyHosts = new ArrayList<>(kind.justifiesFailover() ? List.of(victim) : List.of());
+        Cancellable fault = startFault(kind, victim, controller, faultyHosts);
+        history.addEvent(new Fault(kind, faultyHosts, simulation.getElapsedTime(), duration));
+        simulation.schedule(duration, () -> {
+            LOG.info("{} of {} ends", kind, victim);
+            fault.cancel();
+        });
+    }
+
+    /** Adds the hosts other than {@code victim} that the fault impairs to {@code faultyHosts}. */
+    private Cancellable startFault(FaultKind kind, String victim, String controller, List<String> faultyHosts) {
+        SimulatedNode node = cluster.getNode(victim);
+        SimulatedProcess process = node.getEndpoint().process();
+        List<String> clients = workload.getClientHosts();
+        return switch (kind) {
+            case CRASH -> stopNode(victim, node::kill);
+            case POWER_LOSS ->
+                combineFaults(
+                        network.addFault(new LinkFault(LinkFault.Kind.DROP, List.of(victim), allHosts)),
+                        network.addFault(new LinkFault(LinkFault.Kind.DROP, allHosts, List.of(victim))),
+                        stopNode(victim, node::kill));
+            case TERMINATION -> stopNode(victim, node::terminate);
+            case DRAIN -> {
+                workload.drainNode(node.getMember());
+                yield node::kill;
+            }
+            case PAUSE -> {
+                process.pause();
+                yield process::resume;
+            }
+            case SUSPENSION -> {
+                process.suspend();
+                yield process::resume;
+            }
+            case DUPLICATE_NODE_ID -> {
+                faultyHosts.add("duplicate-" + duplicateCount++);
+                yield cluster.startNode(faultyHosts.getLast(), victim)::kill;
+            }
+            case ABORTED_HANDOFF -> abortHandoff(node);
+            case NODE_ISOLATED -> partitionHost(victim, allHosts);
+            case NODE_WITHOUT_PEERS -> partitionHost(victim, cluster.getNodeHosts());
+            case NODE_WITHOUT_ONE_PEER -> {
+                faultyHosts.add(drawOtherNode(victim));
+                yield partitionHost(victim, List.of(faultyHosts.getLast()));
+            }
+            case NODE_WITHOUT_CLIENTS -> partitionHost(victim, clients);
+            case NODE_WITHOUT_ONE_CLIENT -> partitionHost(victim, List.of(choices.drawElement(clients)));
+            case NODE_WITHOUT_ZOOKEEPER -> partitionHost(victim, List.of(SimulatedZooKeeper.HOST));
+            case NODE_WITHOUT_STORE -> partitionHost(victim, List.of(STORE_HOST));
+            case NODE_WITHOUT_SOME_HOSTS -> partitionHost(victim, drawHosts());
+            case CRASH_WITH_CONTROLLER_WITHOUT_ZOOKEEPER -> {
+                faultyHosts.add(controller);
+                yield combineFaults(
+                        partitionHost(controller, List.of(SimulatedZooKeeper.HOST)),
+                        simulation.schedule(choices.drawDuration(100, 10_000), node::kill),
+                        stopNode(victim, () -> {}));
+            }
+            case NAME_RESOLUTION_FAILURE -> {
+                network.resetConnections(victim);
+                yield network.addFault(
+                        new LinkFault(LinkFault.Kind.UNRESOLVED, List.of(victim), cluster.getNodeHosts()));
+            }
+            case CONNECTION_RESETS ->
+                repeatAction(choices.drawDuration(2000, 10_000), () -> network.resetConnections(victim));
+            case CONNECTION_STALLS -> {
+                network.stallConnections(victim, allHosts, 20_000);
+                yield () -> {};
+            }
+            case LOG_PUT_FAILURE -> storeFaults.failLogPuts(victim, choices.drawOneIn(2));
+            case CLIENT_ISOLATED -> {
+                faultyHosts.add(choices.drawElement(clients));
+                yield partitionHost(faultyHosts.getLast(), cluster.getNodeHosts());
+            }
+            case ZOOKEEPER_OUTAGE -> restartZooKeeper(zooKeeper.takeSnapshot());
+            case ZOOKEEPER_DATA_LOSS -> restartZooKeeper(SimulatedZooKeeper.Snapshot.EMPTY);
+            case ZOOKEEPER_ROLLBACK -> restartZooKeeper(choices.drawElement(snapshots));
+            case RANDOM_PARTITION -> partitionHosts(drawHosts(), drawHosts());
+            case STORE_OUTAGE -> partitionHost(STORE_HOST, cluster.getNodeHosts());
+        };
+    }
+
+    /** Runs {@code stop}, and prevents a restart on {@code host} until the result is cancelled. */
+    private Cancellable stopNode(String host, Runnable stop) {
+        stoppedHosts.add(host);
+        stop.run();
+        return () -> {
+            stoppedHosts.remove(host);
+            restartIfExited(host);
+        };
+    }
+
+    private void restartIfExited(String host) {
+        if (!stoppedHosts.contains(host) && !cluster.getNode(host).isRunning()) {
+            LOG.info("{} restarts", host);
+            cluster.startNode(host, host);
+        }
+    }
+
+    private Cancellable abortHandoff(SimulatedNode target) {
+        for (int containerId = 0; containerId < cluster.getRecord().containerCount(); containerId++) {
+            workload.moveContainer(containerId, target.getMember().getNodeId());
+        }
+        SimulatedProcess process = target.getEndpoint().process();
+        Runnable stopTarget = choices.drawOneIn(2) ? target::kill : process::pause;
+        List<Cancellable> pendingStops = new ArrayList<>();
+        Cancellable observer = cluster.addCallObserver(call -> {
+            if (call.caller().equals(target.getEndpoint())
+                    && call.fullMethodName()
+                            .equals(PeerServiceGrpc.getHandOffMethod().getFullMethodName())) {
+                network.stallConnections(call.server().host(), workload.getClientHosts(), 2500);
+                pendingStops.add(simulation.schedule(choices.drawDuration(1, 200), stopTarget));
+            }
+        });
+        return combineFaults(observer, () -> pendingStops.forEach(Cancellable::cancel), process::resume);
+    }
+
+    private Cancellable restartZooKeeper(SimulatedZooKeeper.Snapshot snapshot) {
+        if (!zooKeeper.isRunning()) {
+            return () -> {};
+        }
+        zooKeeper.stopServer();
+        return () -> zooKeeper.startServer(snapshot);
+    }
+
+    private Cancellable partitionHost(String host, List<String> others) {
+        return partitionHosts(List.of(host), others);
+    }
+
+    /** Breaks the links between two sets of hosts, in one direction or in both. */
+    private Cancellable partitionHosts(List<String> first, List<String> second) {
+        LinkFault.Kind kind = choices.drawOneIn(2)
+                ? LinkFault.Kind.DROP
+                : choices.drawElement(List.of(LinkFault.Kind.REJECT, LinkFault.Kind.NO_ROUTE));
+        List<LinkFault> faults = List.of(new LinkFault(kind, first, second), new LinkFault(kind, second, first));
+        if (choices.drawOneIn(2)) {
+            faults = List.of(choices.drawElement(faults));
+        }
+        LOG.info("{}", faults);
+        return combineFaults(faults.stream().map(network::addFault).toArray(Cancellable[]::new));
+    }
+
+    private Cancellable repeatAction(Duration interval, Runnable action) {
+        SimulatedProcess process = simulation.startProcess("injector");
+        Scheduler scheduler = process.getEnvironment().scheduler();
+        scheduler.start("repeat", () -> {
+            while (true) {
+                action.run();
+                scheduler.sleep(interval);
+            }
+        });
+        return process::kill;
+    }
+
+    private List<String> drawHosts() {
+        return allHosts.stream().filter(_ -> choices.drawOneIn(2)).toList();
+    }
+
+    private String drawOtherNode(String host) {
+        return choices.drawElement(cluster.getNodeHosts().stream()
+                .filter(other -> !other.equals(host))
+                .toList());
+    }
+
+    private static Cancellable combineFaults(Cancellable... faults) {
+        return () -> Stream.of(faults).forEach(Cancellable::cancel);
+    }
+}

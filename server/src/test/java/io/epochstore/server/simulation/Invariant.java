@@ -1,0 +1,22 @@
+package io.epochstore.server.simulation;
+
+import io.epochstore.simulator.NamedInvariant;
+import java.util.stream.Stream;
+
+/** One guarantee of the cluster and its client, checked against the history of a run. */
+interface Invariant extends NamedInvariant<History> {
+    /** The first two come first because the others need the final read to have succeeded. */
+    static void checkAll(History history) {
+        Stream.of(
+                        new NoUnexpectedFailure(),
+                        new EveryCallGetsAResult(),
+                        new AppendsAreStoredExactlyOnce(),
+                        new FlushMeansDurable(),
+                        new ReadsReturnAcknowledgedBytes(),
+                        new SubscriptionsSkipNothing(),
+                        new HealthyNodesAreNotFailedOver(),
+                        new StallsAreBounded(),
+                        new ClusterConverges())
+                .forEach(invariant -> invariant.checkHistory(history));
+    }
+}

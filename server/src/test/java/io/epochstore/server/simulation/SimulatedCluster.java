@@ -1,0 +1,116 @@
+package io.epochstore.server.simulation;
+
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.runtime.Cancellable;
+import io.epochstore.simulator.SimulatedObjectStore;
+import io.epochstore.simulator.Simulation;
+import io.grpc.ManagedChannel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The network, store, ZooKeeper and node hosts of one run. A node's id is its host name, unless a fault duplicates an id. */
+final class SimulatedCluster {
+    static final String STORE_HOST = "store";
+
+    private final Simulation simulation;
+    private final SimulatedNetwork network;
+    private final SimulatedObjectStore store;
+    private final SimulatedZooKeeper zooKeeper;
+    private final AssignmentObserver assignments;
+    private final ClusterRecord record;
+    private final List<String> nodeHosts;
+    private final Map<String, SimulatedNode> latestNodesByHost = new HashMap<>();
+    private final List<Consumer<ReceivedCall>> callObservers = new ArrayList<>();
+
+    record ReceivedCall(Endpoint caller, Endpoint server, String fullMethodName) {}
+
+    SimulatedCluster(Simulation simulation, History history, int nodeCount, int containerCount) {
+        this.simulation = simulation;
+        this.network = new SimulatedNetwork(simulation);
+        this.store = new SimulatedObjectStore(simulation);
+        this.assignments = new AssignmentObserver(simulation, history);
+        this.zooKeeper = new SimulatedZooKeeper(simulation, network, assignments::onWrite);
+        this.record = ClusterRecord.format(
+                List.of(store.getBackingStore()), List.of("bucket"), containerCount, simulation.newRandom());
+        this.nodeHosts =
+                IntStream.range(0, nodeCount).mapToObj(index -> "node-" + index).toList();
+    }
+
+    static String getAddress(String host) {
+        return host + ":7400";
+    }
+
+    void startProcesses() {
+        zooKeeper.startServer(SimulatedZooKeeper.Snapshot.EMPTY);
+        nodeHosts.forEach(host -> startNode(host, host));
+    }
+
+    SimulatedNode startNode(String host, String nodeId) {
+        var node = new SimulatedNode(this, new Endpoint(host, simulation.startProcess(host)), nodeId);
+        latestNodesByHost.put(host, node);
+        network.startListening(node.getEndpoint());
+        node.start();
+        return node;
+    }
+
+    /** Returns the latest process of {@code host}, which may have exited. */
+    SimulatedNode getNode(String host) {
+        return latestNodesByHost.get(host);
+    }
+
+    ManagedChannel openChannel(Endpoint client, String address, Connection.Timeouts timeouts) {
+        SimulatedCall.ServiceDirectory services = (server, method) -> {
+            callObservers.forEach(observer -> observer.accept(new ReceivedCall(client, server, method)));
+            return getNode(server.host()).getMethod(method);
+        };
+        return new SimulatedChannel(network, services, client, address, timeouts);
+    }
+
+    /** Returns whether the controller and all owners are running, and every container serves without a pending handoff. */
+    boolean isConverged() {
+        Assignment assignment = assignments.getAssignment();
+        return isRunning(assignment.getController())
+                && assignment.getContainersList().stream()
+                        .allMatch(entry -> entry.getServing() && entry.getTarget() == 0 && isRunning(entry.getOwner()));
+    }
+
+    private boolean isRunning(long incarnation) {
+        return latestNodesByHost.values().stream()
+                .anyMatch(node -> node.isRunning() && node.getMember().getIncarnation() == incarnation);
+    }
+
+    /** Passes each call that reaches a node to {@code observer}. */
+    Cancellable addCallObserver(Consumer<ReceivedCall> observer) {
+        callObservers.add(observer);
+        return () -> callObservers.remove(observer);
+    }
+
+    List<String> getNodeHosts() {
+        return nodeHosts;
+    }
+
+    SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    SimulatedObjectStore getStore() {
+        return store;
+    }
+
+    SimulatedZooKeeper getZooKeeper() {
+        return zooKeeper;
+    }
+
+    AssignmentObserver getAssignments() {
+        return assignments;
+    }
+
+    ClusterRecord getRecord() {
+        return record;
+    }
+}

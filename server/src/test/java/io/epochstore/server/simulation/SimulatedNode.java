@@ -1,0 +1,142 @@
+package io.epochstore.server.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.Clock;
+import io.epochstore.runtime.Environment;
+import io.epochstore.server.NodeAssembly;
+import io.epochstore.server.NodePlatform;
+import io.epochstore.server.listener.TestInterceptors;
+import io.epochstore.server.rpc.PeerChannelFactory;
+import io.epochstore.simulator.TrackingAllocator;
+import io.grpc.Deadline;
+import io.grpc.ManagedChannel;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.util.MutableHandlerRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One process of a node: the production {@link NodeAssembly} on a simulated platform. */
+final class SimulatedNode {
+    private static final Logger LOG = LoggerFactory.getLogger(SimulatedNode.class);
+
+    /** Netty's default connect timeout, and the listener's keepalive time plus timeout. */
+    private static final Connection.Timeouts PEER_TIMEOUTS =
+            new Connection.Timeouts(Duration.ofSeconds(30), Duration.ofSeconds(50));
+
+    private final SimulatedCluster cluster;
+    private final Endpoint endpoint;
+    private final Member member;
+    private final NodeAssembly assembly;
+    private final MutableHandlerRegistry methods = new MutableHandlerRegistry();
+
+    SimulatedNode(SimulatedCluster cluster, Endpoint endpoint, String nodeId) {
+        this.cluster = cluster;
+        this.endpoint = endpoint;
+        Environment environment = endpoint.getEnvironment();
+        String address = SimulatedCluster.getAddress(endpoint.host());
+        this.member = Member.newBuilder()
+                .setIncarnation(environment.random().nextLong(1, Long.MAX_VALUE))
+                .setNodeId(nodeId)
+                .setClientAddress(address)
+                .setPeerAddress(address)
+                .build();
+        var allocator = new TrackingAllocator();
+        var platform = new NodePlatform(
+                environment,
+                environment,
+                environment.scheduler().newSerialExecutor(),
+                allocator,
+                new CompositeMeterRegistry(new MeterClock(environment.clock())),
+                List.of(cluster.getStore().connect(endpoint.host(), environment, allocator)),
+                new SimulatedZooKeeperSession(cluster.getNetwork(), cluster.getZooKeeper(), endpoint),
+                new PeerChannels());
+        ClusterRecord record = cluster.getRecord();
+        this.assembly = new NodeAssembly(member, "", record, ContainerConfig.DEFAULT, platform);
+        List<ServerInterceptor> interceptors =
+                TestInterceptors.createInterceptors(record.clusterId().toString());
+        assembly.getServices()
+                .forEach(service -> methods.addService(ServerInterceptors.intercept(service, interceptors)));
+    }
+
+    Endpoint getEndpoint() {
+        return endpoint;
+    }
+
+    Member getMember() {
+        return member;
+    }
+
+    boolean isRunning() {
+        return !endpoint.process().isKilled();
+    }
+
+    ServerMethodDefinition<?, ?> getMethod(String fullMethodName) {
+        return requireNonNull(methods.lookupMethod(fullMethodName), fullMethodName);
+    }
+
+    /** Joins the cluster in the background, and exits if the store is unavailable. */
+    void start() {
+        endpoint.getScheduler().start("main", () -> {
+            try {
+                assembly.joinCluster(CompletableFuture.allOf());
+            } catch (ObjectStoreException failure) {
+                LOG.warn("The node exits: {}", failure.getMessage());
+                kill();
+            }
+        });
+    }
+
+    /** Drains and exits in the background, as after SIGTERM. */
+    void terminate() {
+        endpoint.getScheduler().start("shutdown", () -> {
+            assembly.drainContainers();
+            assembly.stopServing();
+            assembly.getCoordinator().close();
+            kill();
+        });
+    }
+
+    void kill() {
+        cluster.getNetwork().killProcess(endpoint);
+    }
+
+    private final class PeerChannels extends Deadline.Ticker implements PeerChannelFactory {
+        @Override
+        public ManagedChannel openChannel(String address) {
+            return cluster.openChannel(endpoint, address, PEER_TIMEOUTS);
+        }
+
+        @Override
+        public Deadline.Ticker getTicker() {
+            return this;
+        }
+
+        @Override
+        public long nanoTime() {
+            return endpoint.getEnvironment().clock().nanoTime();
+        }
+    }
+
+    private record MeterClock(Clock clock) implements io.micrometer.core.instrument.Clock {
+        @Override
+        public long wallTime() {
+            return clock.currentTimeMillis();
+        }
+
+        @Override
+        public long monotonicTime() {
+            return clock.nanoTime();
+        }
+    }
+}
