@@ -150,6 +150,7 @@ public final class ClusterAgent implements AutoCloseable {
         Heartbeat.Builder heartbeat = localMember
                 .sampleState()
                 .setIncarnation(self)
+                .addAllRefusingPeers(detector.getRefusingPeers())
                 .setZookeeperUnreachable(coordinator.isStale())
                 .setResigned(coordinator.isStale()
                         || tickCount - writeFailureTick < FailureDetector.SILENCE_TICKS
@@ -175,8 +176,9 @@ public final class ClusterAgent implements AutoCloseable {
     }
 
     private void evaluateCluster() {
-        if (ownHealth.heartbeat().getZookeeperUnreachable() != coordinator.isStale()) {
-            // Placement and election must not act on this member's outdated state.
+        if (ownHealth.heartbeat().getZookeeperUnreachable() != coordinator.isStale()
+                || !ownHealth.heartbeat().getRefusingPeersList().equals(detector.getRefusingPeers())) {
+            // Failovers wait for these fields. Publishing them evaluates the cluster again.
             heartbeatTask.schedule();
             return;
         }
@@ -187,6 +189,7 @@ public final class ClusterAgent implements AutoCloseable {
             DecisionLogger.logOwnChanges(ownMember, loggedView, view);
             loggedView = view;
         }
+        detector.setConfirmationRequired(view.getLiveMembers().size() > 2);
         boolean candidate = pollCandidacy(view);
         detector.setMonitoredPeers(
                 Election.selectMonitoredPeers(view, self, candidate), Election.getMaxNewPeersPerTick(view, self));
@@ -206,7 +209,9 @@ public final class ClusterAgent implements AutoCloseable {
 
     /** Returns whether the members that precede this one have had time to replace a controller that it suspects. */
     private boolean pollCandidacy(ClusterView view) {
-        if (Election.mayControl(getHealth(view.assignment().getController()))) {
+        long current = view.assignment().getController();
+        if (Election.mayControl(getHealth(current))
+                && !detector.getRefusingPeers().contains(current)) {
             controllerTrustedTick = tickCount;
             return false;
         }

@@ -4,6 +4,7 @@ import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.HostedContainer;
+import io.epochstore.server.assignment.EpochPositions;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +44,7 @@ final class ContainerHistory {
     void recordReport(long member, HostedContainer report, long nowNanos) {
         if (report.getState() == HostedContainer.State.SERVING
                 && (latestReport == null
-                        || report.getPosition().getEpoch()
-                                >= latestReport.getPosition().getEpoch())) {
+                        || EpochPositions.ORDER.compare(report.getPosition(), latestReport.getPosition()) >= 0)) {
             latestReport = report;
             arrivals.recordSample(member, report.getAppendCount(), nowNanos);
         }
@@ -98,10 +98,23 @@ final class ContainerHistory {
         return nowNanos - transitionNanos >= duration.toNanos();
     }
 
-    /** Copies the last reported position and load into {@code entry}, unless its hint is of a later epoch. */
+    /** Returns whether an owner has proved more commits than the hint of {@code entry} does. */
+    boolean hasNewEvidence(ContainerEntry entry) {
+        return latestReport != null
+                && !latestReport.getPosition().getAttemptId().isEmpty()
+                && EpochPositions.ORDER.compare(latestReport.getPosition(), entry.getHint()) > 0;
+    }
+
+    /** Forgets a report that predates the latest accepted restore. */
+    void applyRestoreCount(long restoreCount) {
+        if (latestReport != null && latestReport.getPosition().getRestoreCount() < restoreCount) {
+            latestReport = null;
+        }
+    }
+
+    /** Copies the last reported position and load into {@code entry}, unless its hint is later. */
     void refreshEntry(ContainerEntry.Builder entry) {
-        if (latestReport != null
-                && latestReport.getPosition().getEpoch() >= entry.getHint().getEpoch()) {
+        if (latestReport != null && EpochPositions.ORDER.compare(latestReport.getPosition(), entry.getHint()) >= 0) {
             entry.setHint(latestReport.getPosition()).setLoadBytesPerSecond(latestReport.getLoadBytesPerSecond());
         }
     }

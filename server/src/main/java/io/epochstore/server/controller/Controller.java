@@ -37,6 +37,11 @@ final class Controller {
     /** A slow handoff indicates congestion, to which further moves add. Overloaded members still need some moves. */
     private static final Duration SLOW_HANDOFF_BACKOFF = Duration.ofSeconds(8);
 
+    private static final Duration EVIDENCE_INTERVAL = Duration.ofSeconds(5);
+
+    /** Every member reads each delta. */
+    private static final int MAX_EVIDENCE_ENTRIES = 256;
+
     private final long self;
     private final MembershipPolicy membership = new MembershipPolicy();
     private final Election election = new Election(membership);
@@ -49,6 +54,8 @@ final class Controller {
     private final Timer joinQuietPeriod = new Timer();
     private final Timer coldStartTimeout = new Timer();
     private final Timer balancingPause = new Timer();
+    private final Timer evidenceInterval = new Timer();
+    private int nextEvidenceId;
 
     Controller(long self) {
         this.self = self;
@@ -71,18 +78,22 @@ final class Controller {
             placeContainers(next, members, cluster);
         }
         refreshChangedEntries(view, next);
+        refreshEvidenceIfDue(next, nowNanos);
         return Optional.of(next.build()).filter(planned -> !planned.equals(view.assignment()));
     }
 
     /** Keeps a member ready to succeed the controller, with takeover hints and failure histories. */
     void observeCluster(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
-        observeMembers(new Observation(self, view, peers, nowNanos));
+        var cluster = new Observation(self, view, peers, nowNanos);
+        observeMembers(cluster);
         while (containers.size() < view.assignment().getContainersCount()) {
             containers.add(new ContainerHistory(nowNanos));
         }
+        containers.forEach(
+                history -> history.applyRestoreCount(view.assignment().getRestoreCount()));
         for (MemberEntry entry : view.getLiveMembers()) {
             long member = entry.getMember().getIncarnation();
-            for (HostedContainer report : peers.apply(member).heartbeat().getContainersList()) {
+            for (HostedContainer report : cluster.getReports(member)) {
                 containers.get(report.getContainerId()).recordReport(member, report, nowNanos);
             }
         }
@@ -110,7 +121,7 @@ final class Controller {
 
     private static void applyReports(Assignment.Builder next, LiveMembers members, Observation cluster) {
         for (long member : members.getIncarnations()) {
-            for (HostedContainer report : cluster.getHealth(member).heartbeat().getContainersList()) {
+            for (HostedContainer report : cluster.getReports(member)) {
                 ContainerEntries.applyReport(next.getContainersBuilder(report.getContainerId()), member, report);
             }
         }
@@ -202,6 +213,20 @@ final class Controller {
             placements.add(new ContainerPlacement(containerId, owner, entry.getTarget(), (double) load, movable));
         }
         return placements;
+    }
+
+    /** Records recent positions, which expose an outdated copy of the store even after all members have crashed. */
+    private void refreshEvidenceIfDue(Assignment.Builder next, long nowNanos) {
+        if (evidenceInterval.isRunning(nowNanos)) {
+            return;
+        }
+        evidenceInterval.extendDeadline(EVIDENCE_INTERVAL, nowNanos);
+        for (int count = Math.min(containers.size(), MAX_EVIDENCE_ENTRIES); count > 0; count--) {
+            if (containers.get(nextEvidenceId).hasNewEvidence(next.getContainers(nextEvidenceId))) {
+                containers.get(nextEvidenceId).refreshEntry(next.getContainersBuilder(nextEvidenceId));
+            }
+            nextEvidenceId = (nextEvidenceId + 1) % containers.size();
+        }
     }
 
     /** Only a new owner or target needs the hint and load. Refreshing every entry would make each delta complete. */

@@ -105,7 +105,7 @@ final class Election {
         boolean live = isSuccessor(cluster.view(), cluster.self());
         return switch (cluster.getHealth(cluster.getController())) {
             case PeerHealth.Missing.UNKNOWN -> false;
-            case PeerHealth.Missing.REFUSED -> live;
+            case PeerHealth.Missing.REFUSED -> live && !membership.suspectsSelf(cluster.nowNanos());
             case PeerHealth.Missing.SILENT ->
                 live
                         && !gracePeriod.isRunning(cluster.nowNanos())

@@ -115,6 +115,10 @@ final class MemberStateMachine {
         return suspicionStartNanos;
     }
 
+    boolean hasFailed(long member) {
+        return member == incarnation && state == State.FAILED;
+    }
+
     boolean isCongestedFor(long member, Duration duration, long nowNanos) {
         return member == incarnation && nowNanos - lastUncongestedNanos >= duration.toNanos();
     }

@@ -42,9 +42,6 @@ final class MembershipPolicy {
             silences.inheritDamping(assignment.getSilenceFailoverDamped(), nowNanos);
             storeFailures.inheritDamping(assignment.getStoreFailoverDamped(), nowNanos);
         }
-        if (cluster.isInMinority()) {
-            selfSuspicion.extendDeadline(RECONNECTION_PERIOD, nowNanos);
-        }
         Map<String, MemberEntry> entries = new LinkedHashMap<>();
         for (MemberEntry entry : assignment.getMembersList()) {
             entries.merge(entry.getMember().getNodeId(), entry, (older, newer) -> older.getLive() ? older : newer);
@@ -54,6 +51,9 @@ final class MembershipPolicy {
         for (MemberEntry entry : entries.values()) {
             getState(entry.getMember()).applyEntry(entry, entryNanos);
             recordHealth(entry, cluster);
+        }
+        if (cluster.isInMinority() || isFailedOverByAnother(cluster)) {
+            selfSuspicion.extendDeadline(RECONNECTION_PERIOD, nowNanos);
         }
         statesByNodeId.forEach((nodeId, state) -> {
             if (!entries.containsKey(nodeId)) {
@@ -66,10 +66,14 @@ final class MembershipPolicy {
                         !entries.containsKey(state.getKey()) && state.getValue().isHistoryExpired(nowNanos));
     }
 
+    /** Returns whether the observer was recently the faulty side, so that its observations may be wrong or outdated. */
+    boolean suspectsSelf(long nowNanos) {
+        return selfSuspicion.isRunning(nowNanos);
+    }
+
     /** Returns whether the silence of {@code member} justifies its failover although it still has a session. */
     boolean isSilenceConfirmed(Member member, long nowNanos) {
-        return !selfSuspicion.isRunning(nowNanos)
-                && silences.isConfirmed(getState(member).getSuspicionStartNanos(), nowNanos);
+        return !suspectsSelf(nowNanos) && silences.isConfirmed(getState(member).getSuspicionStartNanos(), nowNanos);
     }
 
     /** Rewrites the members of {@code next}. At most one process of each node id is live. */
@@ -84,8 +88,9 @@ final class MembershipPolicy {
                 .thenComparing(entry -> !entry.getDraining())
                 .thenComparing(MemberEntry::getLive);
         Map<String, MemberEntry> liveEntries = new HashMap<>();
+        boolean hearsHalf = cluster.hearsHalfOfMembers();
         entries.stream()
-                .filter(entry -> mayBeLive(entry, cluster))
+                .filter(entry -> !cluster.hasExited(entry.getMember()) && mayBeLive(entry, hearsHalf, cluster))
                 .forEach(entry -> liveEntries.merge(
                         entry.getMember().getNodeId(),
                         entry,
@@ -99,6 +104,14 @@ final class MembershipPolicy {
                 next.addMembers(entry.toBuilder().setLive(false).clearExclusion());
             }
         }
+    }
+
+    private boolean isFailedOverByAnother(Observation cluster) {
+        return cluster.getController() != cluster.self()
+                && cluster.view()
+                        .findMember(cluster.self())
+                        .filter(self -> getState(self).hasFailed(cluster.self()))
+                        .isPresent();
     }
 
     private void recordHealth(MemberEntry entry, Observation cluster) {
@@ -139,7 +152,7 @@ final class MembershipPolicy {
     }
 
     /** A lost session alone never fails a member, because a ZooKeeper outage ends every session. */
-    private boolean mayBeLive(MemberEntry entry, Observation cluster) {
+    private boolean mayBeLive(MemberEntry entry, boolean hearsHalf, Observation cluster) {
         Member member = entry.getMember();
         return switch (cluster.getHealth(entry)) {
             case PeerHealth.Alive health ->
@@ -147,10 +160,8 @@ final class MembershipPolicy {
                         || (entry.getLive() && !isStoreFailureConfirmed(member, cluster));
             case PeerHealth.Missing.UNKNOWN -> entry.getLive();
             case PeerHealth.Missing.SILENT ->
-                entry.getLive()
-                        && !cluster.hasExited(member)
-                        && !(isSilenceConfirmed(member, cluster.nowNanos()) && cluster.hearsHalfOfMembers());
-            case PeerHealth.Missing.REFUSED -> false;
+                entry.getLive() && !(isSilenceConfirmed(member, cluster.nowNanos()) && hearsHalf);
+            case PeerHealth.Missing.REFUSED -> entry.getLive() && suspectsSelf(cluster.nowNanos());
         };
     }
 

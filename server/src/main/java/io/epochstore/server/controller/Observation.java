@@ -1,11 +1,13 @@
 package io.epochstore.server.controller;
 
+import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntryOrBuilder;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -32,19 +34,28 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
         return getHealth(entry.getMember().getIncarnation());
     }
 
-    /** Returns whether most live members are silent, so that the fault is probably the observer's own. */
-    boolean isInMinority() {
-        return 2 * countLiveMembers(PeerHealth::isSilent) > countRunningMembers();
+    /** Returns the containers that {@code member} reports, except for instances that predate an accepted restore. */
+    List<HostedContainer> getReports(long member) {
+        return getHealth(member).heartbeat().getContainersList().stream()
+                .filter(report -> !report.hasPosition()
+                        || report.getPosition().getRestoreCount()
+                                >= view.assignment().getRestoreCount())
+                .toList();
     }
 
-    /** Unlike {@link #isInMinority}, this counts the members whose first heartbeat is not due yet as silent. */
+    /** Returns whether most live members seem to have failed, so that the fault is probably the observer's own. */
+    boolean isInMinority() {
+        return isTrueOfMostMembers(PeerHealth::isFailed);
+    }
+
+    /** Unlike {@link #isInMinority}, this counts the members whose first heartbeat is not due yet as failed. */
     boolean hearsHalfOfMembers() {
-        return 2 * countLiveMembers(PeerHealth::isAlive) >= countRunningMembers();
+        return !isTrueOfMostMembers(health -> !health.isAlive());
     }
 
     /** Returns whether a live member has just read from and written to every bucket. */
     boolean isStoreVerified() {
-        return countLiveMembers(health -> health.hasStoreHealth(StoreHealth.VERIFIED)) > 0;
+        return view.getLiveMembers().stream().anyMatch(entry -> getHealth(entry).hasStoreHealth(StoreHealth.VERIFIED));
     }
 
     /** Returns whether {@code member} will read the next assignment. Requires the registrations. */
@@ -63,14 +74,11 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
                                         other.getNodeId().equals(member.getNodeId()) && !other.equals(member)));
     }
 
-    private long countRunningMembers() {
-        return countLiveMembers(health -> !health.equals(PeerHealth.Missing.REFUSED));
-    }
-
-    private long countLiveMembers(Predicate<PeerHealth> predicate) {
-        return view.getLiveMembers().stream()
+    private boolean isTrueOfMostMembers(Predicate<PeerHealth> predicate) {
+        List<PeerHealth> healths = view.getLiveMembers().stream()
+                .filter(entry -> !hasExited(entry.getMember()))
                 .map(this::getHealth)
-                .filter(predicate)
-                .count();
+                .toList();
+        return 2 * healths.stream().filter(predicate).count() > healths.size();
     }
 }

@@ -61,7 +61,10 @@ final class ProgressPolicy {
     private static Optional<Trial> advanceTrial(
             Trial trial, long owner, HostedContainer report, LiveMembers members, long nowNanos) {
         if (report.getWaitMillis() >= PeerHealth.STALL_TIMEOUT.toMillis()) {
-            return Optional.of(new Trial(NO_MEMBER, trial.fault(), true, new Timer()));
+            // An operator may have returned the container to the suspect, which needs another trial.
+            return owner == trial.suspect()
+                    ? Optional.empty()
+                    : Optional.of(new Trial(NO_MEMBER, trial.fault(), true, new Timer()));
         }
         if (report.getState() != HostedContainer.State.SERVING
                 || report.getWaitMillis() > PeerHealth.CONGESTED_LATENCY_MILLIS) {
@@ -122,9 +125,10 @@ final class ProgressPolicy {
                 || trialsByContainer.values().stream().anyMatch(trial -> trial.suspect() == member)) {
             return;
         }
-        // Segments are hashed to containers, so clients that finish do not leave exactly one member without appends.
-        boolean memberStopped =
-                stoppedIds.size() > 1 && !heartbeat.getReceivesAppends() && members.areOthersActive(member);
+        // Segments are hashed to containers, so clients that finish rarely leave exactly one member without appends.
+        boolean memberStopped = stoppedIds.size() >= Math.min(2, heartbeat.getContainersCount())
+                && !heartbeat.getReceivesAppends()
+                && members.areOthersActive(member);
         stoppedIds.stream()
                 .filter(containerId ->
                         memberStopped || arrivals.apply(containerId).hasStoppedAtMove())

@@ -43,6 +43,7 @@ public final class FailureDetector {
     private final Runnable onChange;
     private final Map<Long, PeerMonitor> monitors = new HashMap<>();
     private int newPeerCountInTick;
+    private boolean confirmationRequired;
 
     /** Creates a detector that runs {@code onChange} when a peer's health or a state in its heartbeat changes. */
     public FailureDetector(HeartbeatTransport transport, Executor executor, Runnable onChange) {
@@ -53,13 +54,30 @@ public final class FailureDetector {
 
     public PeerHealth getHealth(long incarnation) {
         PeerMonitor monitor = monitors.get(incarnation);
-        return monitor == null ? PeerHealth.Missing.UNKNOWN : monitor.health;
+        if (monitor == null) {
+            return PeerHealth.Missing.UNKNOWN;
+        }
+        return monitor.refusing && isRefusalConfirmed(incarnation) ? PeerHealth.Missing.REFUSED : monitor.health;
+    }
+
+    /** Returns the peers whose address has refused a connection since their last heartbeat, confirmed or not. */
+    public List<Long> getRefusingPeers() {
+        return monitors.values().stream()
+                .filter(monitor -> monitor.refusing)
+                .map(monitor -> monitor.peer.getIncarnation())
+                .sorted()
+                .toList();
+    }
+
+    /** Sets whether the cluster has a third member, which can confirm a refusal. */
+    public void setConfirmationRequired(boolean required) {
+        confirmationRequired = required;
     }
 
     /** Returns whether the peer is alive, and not even half of the silence timeout has elapsed. */
     public boolean hasRecentHeartbeat(long incarnation) {
         PeerMonitor monitor = monitors.get(incarnation);
-        return monitor != null && monitor.health.isAlive() && !monitor.isOverdue();
+        return monitor != null && monitor.health.isAlive() && !monitor.refusing && !monitor.isOverdue();
     }
 
     /** Monitors only {@code peers}. New ones beyond {@code maxNewPeersPerTick} wait for a call in a later tick. */
@@ -86,6 +104,17 @@ public final class FailureDetector {
         if (alive.stream().anyMatch(monitor -> monitor.health.isFailed())) {
             suspectOverdueMajority(alive);
         }
+    }
+
+    /** The observer's own firewall, or a wrong DNS record, refuses connections exactly as a crashed peer does. */
+    private boolean isRefusalConfirmed(long incarnation) {
+        return !confirmationRequired
+                || monitors.values().stream()
+                        .anyMatch(witness -> !witness.refusing
+                                && witness.health
+                                        .heartbeat()
+                                        .getRefusingPeersList()
+                                        .contains(incarnation));
     }
 
     /**
@@ -119,7 +148,7 @@ public final class FailureDetector {
     }
 
     /** Timeouts and unreachable networks are a {@link ConnectException} too, and only the message has the error code. */
-    private static boolean isConnectionRefused(Status status) {
+    public static boolean isConnectionRefused(Status status) {
         return status.getCause() instanceof ConnectException failure
                 && Strings.nullToEmpty(failure.getMessage()).contains("Connection refused");
     }
@@ -138,6 +167,7 @@ public final class FailureDetector {
         private Heartbeat latestStates = Heartbeat.getDefaultInstance();
         private long silentTicks = -STARTUP_TICKS;
         private long closedStreamCount;
+        private boolean refusing;
 
         PeerMonitor(Member peer) {
             this.peer = peer;
@@ -188,6 +218,7 @@ public final class FailureDetector {
         private void onHeartbeat(HeartbeatStream stream, Heartbeat heartbeat) {
             if (heartbeat.getIncarnation() != peer.getIncarnation()) {
                 closeStreams();
+                setRefusing();
                 setMissing(PeerHealth.Missing.REFUSED);
                 return;
             }
@@ -195,9 +226,10 @@ public final class FailureDetector {
             closeStreams();
             streams.add(stream);
             Heartbeat states = clearCounters(heartbeat);
-            boolean changed = health instanceof PeerHealth.Missing || !states.equals(latestStates);
+            boolean changed = refusing || health instanceof PeerHealth.Missing || !states.equals(latestStates);
             silentTicks = 0;
             closedStreamCount = 0;
+            refusing = false;
             latestStates = states;
             health = new PeerHealth.Alive(heartbeat);
             if (changed) {
@@ -208,10 +240,16 @@ public final class FailureDetector {
         private void onStreamClosed(HeartbeatStream stream, Status status) {
             streams.remove(stream);
             if (isConnectionRefused(status)) {
-                // Unless the peer has just closed a working stream, a firewall or a wrong DNS record may be the cause.
-                setMissing(health.isAlive() ? PeerHealth.Missing.REFUSED : PeerHealth.Missing.SILENT);
+                setRefusing();
             } else if (streams.isEmpty() && ++closedStreamCount <= IMMEDIATE_RECONNECT_COUNT) {
                 openStream();
+            }
+        }
+
+        private void setRefusing() {
+            if (!refusing) {
+                refusing = true;
+                onChange.run();
             }
         }
 

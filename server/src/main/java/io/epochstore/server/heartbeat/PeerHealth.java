@@ -23,7 +23,7 @@ public sealed interface PeerHealth {
         UNKNOWN,
         /** The peer is paused or partitioned, or the observer cannot connect to it, whatever the error. */
         SILENT,
-        /** It has crashed: its stream ended and the next connection was refused, or another process has its address. */
+        /** It has crashed: its address refuses the connections of two observers, or belongs to another process. */
         REFUSED;
 
         @Override

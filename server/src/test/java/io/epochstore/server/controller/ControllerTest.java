@@ -2,6 +2,7 @@ package io.epochstore.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.StoreHealth;
@@ -161,6 +162,25 @@ class ControllerTest extends ControllerFixture {
 
         assertThat(countContainers(2)).isZero();
         assertThat(countContainers(1) + countContainers(3)).isLessThan(8);
+    }
+
+    @Test
+    void evidenceIsRefreshedPeriodicallyAndDiscardedByRestore() {
+        heartbeatEdits.put(
+                1L,
+                heartbeat -> heartbeat
+                        .getContainersBuilder(0)
+                        .getPositionBuilder()
+                        .setAttemptId(ByteString.copyFrom(new byte[16])));
+        long startOffset = nowNanos;
+        runForSeconds(5);
+        assertThat(assignment.getContainers(0).getHint().getLogOffset()).isGreaterThan(startOffset);
+
+        Assignment.Builder restored = assignment.toBuilder().setRestoreCount(1);
+        restored.getContainersBuilderList()
+                .forEach(entry -> entry.clearEpoch().clearServing().clearHint());
+        assignment = restored.build();
+        assertNothingMoves();
     }
 
     private void startDrainOfMemberTwo() {

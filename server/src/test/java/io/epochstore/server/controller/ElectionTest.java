@@ -128,12 +128,13 @@ class ElectionTest extends ControllerFixture {
     }
 
     @Test
-    void controllerResignsIfMostPeersAreSilentButNotIfTheyCrashed() {
-        failures.putAll(Map.of(2L, PeerHealth.Missing.SILENT, 3L, PeerHealth.Missing.REFUSED));
+    void controllerResignsAndFailsNobodyOverIfMostPeersFailWithAnyError() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
         assertThat(controller.shouldResign(createView(), this::getHealth, nowNanos))
                 .isFalse();
 
-        failures.put(3L, PeerHealth.Missing.SILENT);
+        failures.put(3L, PeerHealth.Missing.REFUSED);
+        assertNothingMoves();
         assertThat(controller.shouldResign(createView(), this::getHealth, nowNanos))
                 .isTrue();
     }

@@ -90,11 +90,24 @@ class FailureDetectorTest {
     }
 
     @Test
-    void refusalAfterSilenceProvesNoCrash() {
-        IntStream.range(0, FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
-        IntStream.range(0, 3).forEach(_ -> streams.getLast().refuseConnection());
+    void refusalProvesCrashOnlyIfAnotherPeerReportsIt() {
+        detector.setConfirmationRequired(true);
+        detector.setMonitoredPeers(
+                List.of(
+                        Member.newBuilder().setIncarnation(PEER).build(),
+                        Member.newBuilder().setIncarnation(PEER + 1).build()),
+                MAX_NEW_PEERS_PER_TICK);
+        streams.getFirst().refuseConnection();
+        assertThat(detector.getRefusingPeers()).containsExactly(PEER);
+        assertThat(detector.getHealth(PEER).isFailed()).isFalse();
 
-        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
+        streams.getLast()
+                .onHeartbeat()
+                .accept(Heartbeat.newBuilder()
+                        .setIncarnation(PEER + 1)
+                        .addRefusingPeers(PEER)
+                        .build());
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.REFUSED);
     }
 
     @Test
