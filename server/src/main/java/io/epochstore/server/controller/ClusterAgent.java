@@ -160,6 +160,13 @@ public final class ClusterAgent implements AutoCloseable {
         if (detector.hasRecentHeartbeat(current) && Election.mayControl(getHealth(current))) {
             heartbeat.setWorkingController(current);
         }
+        if (Election.isControllerOrStandby(view, self)) {
+            heartbeat.setMonitorsAll(true);
+            view.assignment().getMembersList().stream()
+                    .mapToLong(entry -> entry.getMember().getIncarnation())
+                    .filter(member -> member != self && !detector.hasRecentHeartbeat(member))
+                    .forEach(heartbeat::addUnheardPeers);
+        }
         ownHealth = new PeerHealth.Alive(heartbeat.build());
         localMember.publishHeartbeat(ownHealth.heartbeat());
         evaluateCluster();

@@ -108,7 +108,9 @@ final class Controller {
 
     /** Returns whether this member suspects itself, so that any other member would be a better controller. */
     boolean shouldResign(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
-        return new Observation(self, view, peers, nowNanos).isInMinority()
+        var cluster = new Observation(self, view, peers, nowNanos);
+        return cluster.isInMinority()
+                || cluster.hasUnreachableMember()
                 || view.findMember(self)
                         .filter(member -> membership.getState(member).mayBeInCrashLoop(nowNanos))
                         .isPresent();

@@ -104,7 +104,7 @@ final class Election {
         // replace each other in turn.
         boolean live = isSuccessor(cluster.view(), cluster.self());
         return switch (cluster.getHealth(cluster.getController())) {
-            case PeerHealth.Missing.UNKNOWN -> false;
+            case PeerHealth.Missing.UNKNOWN, PeerHealth.Missing.UNREACHABLE -> false;
             case PeerHealth.Missing.REFUSED -> live && !membership.suspectsSelf(cluster.nowNanos());
             case PeerHealth.Missing.SILENT ->
                 live

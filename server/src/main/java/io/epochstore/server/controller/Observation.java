@@ -48,6 +48,12 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
         return isTrueOfMostMembers(PeerHealth::isFailed);
     }
 
+    /** Returns whether another observer hears a member that this one does not. */
+    boolean hasUnreachableMember() {
+        return view.assignment().getMembersList().stream()
+                .anyMatch(entry -> getHealth(entry).equals(PeerHealth.Missing.UNREACHABLE));
+    }
+
     /** Unlike {@link #isInMinority}, this counts the members whose first heartbeat is not due yet as failed. */
     boolean hearsHalfOfMembers() {
         return !isTrueOfMostMembers(health -> !health.isAlive());
@@ -66,7 +72,8 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
 
     /** Returns whether ZooKeeper confirms the failure of {@code member}: it has no session, or its node id has another. */
     boolean hasExited(Member member) {
-        return getHealth(member.getIncarnation()).isFailed()
+        PeerHealth health = getHealth(member.getIncarnation());
+        return (health.isSilent() || health.equals(PeerHealth.Missing.REFUSED))
                 && view.hasRegistrations()
                 && (!view.registrations().containsKey(member.getIncarnation())
                         || view.registrations().values().stream()

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
 /**
  * Derives the health of peers from their heartbeat streams. Confined to its executor.
@@ -57,7 +58,12 @@ public final class FailureDetector {
         if (monitor == null) {
             return PeerHealth.Missing.UNKNOWN;
         }
-        return monitor.refusing && isRefusalConfirmed(incarnation) ? PeerHealth.Missing.REFUSED : monitor.health;
+        if (monitor.refusing && isRefusalConfirmed(incarnation)) {
+            return PeerHealth.Missing.REFUSED;
+        }
+        return monitor.health.isSilent() && isHeardByOther(incarnation)
+                ? PeerHealth.Missing.UNREACHABLE
+                : monitor.health;
     }
 
     /** Returns the peers whose address has refused a connection since their last heartbeat, confirmed or not. */
@@ -77,7 +83,7 @@ public final class FailureDetector {
     /** Returns whether the peer is alive, and not even half of the silence timeout has elapsed. */
     public boolean hasRecentHeartbeat(long incarnation) {
         PeerMonitor monitor = monitors.get(incarnation);
-        return monitor != null && monitor.health.isAlive() && !monitor.refusing && !monitor.isOverdue();
+        return monitor != null && monitor.hasRecentHeartbeat();
     }
 
     /** Monitors only {@code peers}. New ones beyond {@code maxNewPeersPerTick} wait for a call in a later tick. */
@@ -109,12 +115,19 @@ public final class FailureDetector {
     /** The observer's own firewall, or a wrong DNS record, refuses connections exactly as a crashed peer does. */
     private boolean isRefusalConfirmed(long incarnation) {
         return !confirmationRequired
-                || monitors.values().stream()
-                        .anyMatch(witness -> !witness.refusing
-                                && witness.health
-                                        .heartbeat()
-                                        .getRefusingPeersList()
-                                        .contains(incarnation));
+                || hasWitness(heartbeat -> heartbeat.getRefusingPeersList().contains(incarnation));
+    }
+
+    /** Only a peer that could be the controller instead of this observer counts. */
+    private boolean isHeardByOther(long incarnation) {
+        return hasWitness(heartbeat -> heartbeat.getMonitorsAll()
+                && !heartbeat.getResigned()
+                && !heartbeat.getUnheardPeersList().contains(incarnation));
+    }
+
+    private boolean hasWitness(Predicate<Heartbeat> condition) {
+        return monitors.values().stream()
+                .anyMatch(monitor -> monitor.hasRecentHeartbeat() && condition.test(monitor.health.heartbeat()));
     }
 
     /**
@@ -171,6 +184,10 @@ public final class FailureDetector {
 
         PeerMonitor(Member peer) {
             this.peer = peer;
+        }
+
+        boolean hasRecentHeartbeat() {
+            return health.isAlive() && !refusing && !isOverdue();
         }
 
         boolean isOverdue() {

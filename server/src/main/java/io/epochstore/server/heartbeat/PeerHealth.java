@@ -23,6 +23,8 @@ public sealed interface PeerHealth {
         UNKNOWN,
         /** The peer is paused or partitioned, or the observer cannot connect to it, whatever the error. */
         SILENT,
+        /** It is silent, but another observer hears it, so only the path between the two has failed. */
+        UNREACHABLE,
         /** It has crashed: its address refuses the connections of two observers, or belongs to another process. */
         REFUSED;
 

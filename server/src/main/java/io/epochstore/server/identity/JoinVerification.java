@@ -7,9 +7,9 @@ import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
 import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.heartbeat.FailureDetector;
 import io.grpc.Status;
 import io.netty.buffer.Unpooled;
-import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -138,8 +138,7 @@ final class JoinVerification {
 
     /** A refused connection proves that the process has ended. A release of format version 1 lacks the method. */
     private static Outcome toOutcome(Status status) {
-        boolean refused = status.getCause() instanceof ConnectException failure
-                && String.valueOf(failure.getMessage()).contains("Connection refused");
+        boolean refused = FailureDetector.isConnectionRefused(status);
         return refused || status.getCode() == Status.Code.UNIMPLEMENTED ? Outcome.NO_VERIFIER : Outcome.UNDECIDED;
     }
 }

@@ -140,6 +140,15 @@ class ElectionTest extends ControllerFixture {
     }
 
     @Test
+    void controllerResignsInsteadOfFailingOverMemberThatStandbyHears() {
+        failures.put(2L, PeerHealth.Missing.UNREACHABLE);
+
+        assertNothingMoves();
+        assertThat(controller.shouldResign(createView(), this::getHealth, nowNanos))
+                .isTrue();
+    }
+
+    @Test
     void processThatReplacesItsCrashedPredecessorResignsUntilItIsWarm() {
         controller = new Controller(4);
         failures.put(1L, PeerHealth.Missing.REFUSED);

@@ -92,11 +92,7 @@ class FailureDetectorTest {
     @Test
     void refusalProvesCrashOnlyIfAnotherPeerReportsIt() {
         detector.setConfirmationRequired(true);
-        detector.setMonitoredPeers(
-                List.of(
-                        Member.newBuilder().setIncarnation(PEER).build(),
-                        Member.newBuilder().setIncarnation(PEER + 1).build()),
-                MAX_NEW_PEERS_PER_TICK);
+        monitorSecondPeer();
         streams.getFirst().refuseConnection();
         assertThat(detector.getRefusingPeers()).containsExactly(PEER);
         assertThat(detector.getHealth(PEER).isFailed()).isFalse();
@@ -187,6 +183,28 @@ class FailureDetectorTest {
         IntStream.range(1, FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
 
         assertThat(List.of(PEER, PEER + 1)).map(detector::getHealth).containsOnly(PeerHealth.Missing.SILENT);
+    }
+
+    @Test
+    void silentPeerThatStandbyHearsIsOnlyUnreachable() {
+        monitorSecondPeer();
+        IntStream.range(0, FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
+        Heartbeat.Builder standby =
+                Heartbeat.newBuilder().setIncarnation(PEER + 1).setMonitorsAll(true);
+
+        streams.get(1).onHeartbeat().accept(standby.build());
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.UNREACHABLE);
+
+        streams.get(1).onHeartbeat().accept(standby.addUnheardPeers(PEER).build());
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
+    }
+
+    private void monitorSecondPeer() {
+        detector.setMonitoredPeers(
+                List.of(
+                        Member.newBuilder().setIncarnation(PEER).build(),
+                        Member.newBuilder().setIncarnation(PEER + 1).build()),
+                MAX_NEW_PEERS_PER_TICK);
     }
 
     private void sendHeartbeat(long incarnation, long loadBytesPerSecond) {
