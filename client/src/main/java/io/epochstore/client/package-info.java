@@ -11,6 +11,7 @@
  *   <li>Every other request is a {@code RoutedOperation}, which repeats its attempts at a {@code Destination}.
  *   <li>{@code RouteWatcher} keeps the destinations in the {@code RoutingTable} current.
  *   <li>{@code CallDispatcher} starts each {@code NodeCall} on a channel of the {@link io.epochstore.client.NodeTransport}.
+ *   <li>{@code OwnerPath} monitors the calls to one owner, and has another node forward them if necessary.
  * </ul>
  */
 @NullMarked
