@@ -1,7 +1,8 @@
 package io.epochstore.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.annotations.VisibleForTesting;
-import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.v1.CreateSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
@@ -26,8 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to an Epochstore cluster. Thread-safe; a process normally needs one.
@@ -248,12 +249,7 @@ public final class EpochstoreClient implements AutoCloseable {
 
     /** Opens a writer with a new random id. */
     public CompletableFuture<SegmentWriter> openWriter(long segmentId) {
-        RandomGenerator random = loop.getRandom();
-        return startWriter(
-                segmentId,
-                new UUID(random.nextLong(), random.nextLong()),
-                /* idExposed= */ false,
-                OptionalLong.empty());
+        return startWriter(segmentId, loop.createUuid(), /* idExposed= */ false, OptionalLong.empty());
     }
 
     /**
@@ -308,7 +304,7 @@ public final class EpochstoreClient implements AutoCloseable {
      * @throws RequestRefusedException if {@code segmentId} names no container
      */
     public Subscription subscribe(long segmentId, long offset, SubscriptionListener listener) {
-        return startSubscription(segmentId, offset, listener, callbacks::queueCallback);
+        return startSubscription(segmentId, offset, listener, null);
     }
 
     /**
@@ -316,7 +312,7 @@ public final class EpochstoreClient implements AutoCloseable {
      * not block or run a task on the submitting thread.
      */
     public Subscription subscribe(long segmentId, long offset, SubscriptionListener listener, Executor executor) {
-        return startSubscription(segmentId, offset, listener, MoreExecutors.newSequentialExecutor(executor));
+        return startSubscription(segmentId, offset, listener, requireNonNull(executor, "executor"));
     }
 
     /**
@@ -361,7 +357,7 @@ public final class EpochstoreClient implements AutoCloseable {
     }
 
     private Subscription startSubscription(
-            long segmentId, long offset, SubscriptionListener listener, Executor executor) {
+            long segmentId, long offset, SubscriptionListener listener, @Nullable Executor executor) {
         var subscription = new TailSubscription(
                 subscriptionStreams, routes.getRouteOfSegment(segmentId), segmentId, offset, listener, executor);
         loop.execute(() -> subscriptionStreams.startSubscription(subscription));

@@ -10,4 +10,10 @@ public abstract sealed class EpochstoreException extends RuntimeException
     EpochstoreException(String message, @Nullable Throwable cause) {
         super(message, cause);
     }
+
+    /**
+     * Returns an equivalent exception with the caller's stack trace. If the body of a try-with-resources statement and
+     * {@code close} threw one instance, Java would replace it with an {@link IllegalArgumentException}.
+     */
+    abstract EpochstoreException createCopy();
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -48,6 +49,12 @@ final class EventLoop implements Executor {
     /** Returns a random token that identifies the attempts of one request. The protocol reserves 0. */
     long createToken() {
         return getRandom().nextLong() | Long.MIN_VALUE;
+    }
+
+    /** Returns a random UUID of version 4. */
+    UUID createUuid() {
+        long versionedBits = (getRandom().nextLong() & ~0xF000L) | 0x4000L;
+        return new UUID(versionedBits, (getRandom().nextLong() >>> 2) | Long.MIN_VALUE);
     }
 
     @Override

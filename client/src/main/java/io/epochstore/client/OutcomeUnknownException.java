@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import static java.util.Objects.requireNonNull;
+
 /**
  * The client stopped retrying a mutation that may have taken effect, or still may. The cause states why it stopped.
  * To resolve an append, send it again through {@link EpochstoreClient#resumeWriter}.
@@ -9,5 +11,10 @@ public final class OutcomeUnknownException extends EpochstoreException {
 
     OutcomeUnknownException(EpochstoreException cause) {
         super("outcome unknown: " + cause.getMessage(), cause);
+    }
+
+    @Override
+    OutcomeUnknownException createCopy() {
+        return new OutcomeUnknownException((EpochstoreException) requireNonNull(getCause()));
     }
 }

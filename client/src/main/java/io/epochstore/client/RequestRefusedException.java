@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.util.OptionalLong;
@@ -39,5 +41,12 @@ public final class RequestRefusedException extends EpochstoreException {
             case OFFSET_MISMATCH, OFFSET_OUT_OF_RANGE, OFFSET_TRUNCATED, RESEND_MISMATCH -> OptionalLong.of(offset);
             default -> OptionalLong.empty();
         };
+    }
+
+    @Override
+    RequestRefusedException createCopy() {
+        return new RequestRefusedException(Errors.createError(reason, requireNonNull(getMessage())).toBuilder()
+                .setOffset(offset)
+                .build());
     }
 }

@@ -65,6 +65,7 @@ public final class SegmentOutputStream extends OutputStream {
             closed = true;
             try {
                 flush();
+                writer.close();
             } finally {
                 writer.abort();
             }

@@ -127,7 +127,7 @@ public final class SegmentWriter implements AutoCloseable {
         }
         session.awaitDelivery(lastSequence);
         if (laterFailure != null) {
-            throw laterFailure;
+            throw laterFailure.createCopy();
         }
     }
 

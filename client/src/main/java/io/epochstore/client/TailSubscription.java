@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import com.google.common.math.LongMath;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.SubscriptionEvent;
@@ -15,6 +16,7 @@ final class TailSubscription extends RoutedOperation implements Subscription {
     private final long segmentId;
     private final SubscriptionListener listener;
     private final Executor listenerExecutor;
+    private final boolean onCallbackThread;
     private final CompletableFuture<Long> completion = new CompletableFuture<>();
     private long receivedOffset;
     private long subscriptionId;
@@ -28,19 +30,21 @@ final class TailSubscription extends RoutedOperation implements Subscription {
     private volatile long deliveredOffset;
     private volatile long windowStartOffset;
 
-    /** Creates a subscription whose {@code listenerExecutor} runs tasks sequentially and is called only on the loop. */
+    /** Creates a subscription whose listener runs on {@code executor}, or on the callback thread if that is null. */
     TailSubscription(
             SubscriptionStreams streams,
             Destination destination,
             long segmentId,
             long offset,
             SubscriptionListener listener,
-            Executor listenerExecutor) {
+            @Nullable Executor executor) {
         super(streams.getDispatcher(), destination);
         this.streams = streams;
         this.segmentId = segmentId;
         this.listener = listener;
-        this.listenerExecutor = listenerExecutor;
+        this.onCallbackThread = executor == null;
+        this.listenerExecutor =
+                executor == null ? loop.getCallbacks()::queueCallback : MoreExecutors.newSequentialExecutor(executor);
         this.receivedOffset = offset;
         this.deliveredOffset = offset;
         this.windowStartOffset = offset;
@@ -49,7 +53,8 @@ final class TailSubscription extends RoutedOperation implements Subscription {
     @Override
     public synchronized CompletableFuture<Long> getCompletion() {
         if (publishedCompletion == null || publishedCompletion.isDone()) {
-            var published = new CompletableFuture<Long>();
+            CompletableFuture<Long> published =
+                    onCallbackThread ? new CallbackFuture<>(loop.getCallbacks()) : new CompletableFuture<>();
             var unused = completion.handle((offset, failure) ->
                     failure == null ? published.complete(offset) : published.completeExceptionally(failure));
             publishedCompletion = published;

@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.protocol.v1.ErrorDetail;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,7 @@ public final class UnavailableException extends EpochstoreException {
         super(message, null);
     }
 
-    UnavailableException(String message, Throwable cause) {
+    UnavailableException(String message, @Nullable Throwable cause) {
         super(message, cause);
     }
 
@@ -24,5 +26,10 @@ public final class UnavailableException extends EpochstoreException {
         String detail = lastError == null ? "no response" : lastError.getMessage();
         return new UnavailableException(
                 "%s timed out after %s ms: %s".formatted(operation, timeout.toMillis(), detail));
+    }
+
+    @Override
+    UnavailableException createCopy() {
+        return new UnavailableException(requireNonNull(getMessage()), getCause());
     }
 }

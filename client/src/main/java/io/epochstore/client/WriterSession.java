@@ -113,7 +113,7 @@ final class WriterSession {
         }
         Failure current = failure;
         if (current != null && current.oldestSequence() <= sequence) {
-            throw current.oldestFailure();
+            throw current.oldestFailure().createCopy();
         }
     }
 

@@ -51,6 +51,20 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void failureOfFlushSurvivesTheFailureOfClose() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        submitAppends(writer, 1);
+        nodeA.takeAppend().refuse(ErrorReason.SEGMENT_SEALED);
+
+        assertThatThrownBy(() -> {
+                    try (writer) {
+                        writer.flush();
+                    }
+                })
+                .isInstanceOf(RequestRefusedException.class);
+    }
+
+    @Test
     void subscriptionIgnoresCompletionThatTheCallerCompleted() {
         Subscription subscription = client.subscribe(SEGMENT_ID, 5, (offset, data) -> {});
         subscription.getCompletion().complete(99L);
@@ -130,6 +144,8 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         var callbacks = List.of(
                 first.thenRun(writer::flush),
                 first.thenRun(second::join),
+                first.thenRun(
+                        client.subscribe(SEGMENT_ID, 0, (offset, data) -> {}).getCompletion()::join),
                 first.thenRun(() -> client.truncateSegment(SEGMENT_ID, 0).join()));
 
         nodeA.takeAppends(2).forEach(append -> append.acknowledge(0));

@@ -42,15 +42,17 @@ class FailureIsolationTest extends ScriptedClusterFixture {
 
     @Test
     void malformedOwnerAddressDelaysOnlyItsContainer() throws Exception {
-        var delayed = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
-        var attempt = nodeA.takeAppend();
-        attempt.redirect(nodeC.createRoute(0, 2, true).toBuilder()
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        publishRoute(nodeC.createRoute(0, 2, true).toBuilder()
                 .setAddress("not an address")
                 .build());
-        waitUntil(attempt.exchange().responses()::isCancelled);
+        // Once the client follows this route, it also has the previous one.
+        publishRoute(nodeA.createRoute(1, 2, true));
+        SegmentWriter otherWriter = openWriter(nodeA, CONTAINER_1_SEGMENT_ID);
 
-        var other = openWriter(nodeB, CONTAINER_1_SEGMENT_ID).append(PAYLOAD);
-        nodeB.takeAppend().acknowledge(1);
+        var delayed = writer.append(PAYLOAD);
+        var other = otherWriter.append(PAYLOAD);
+        nodeA.takeAppend().acknowledge(1);
         assertThat(other.join().offset()).isOne();
 
         publishRoute(nodeC.createRoute(0, 3, true));
