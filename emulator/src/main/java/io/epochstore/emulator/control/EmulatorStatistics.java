@@ -16,6 +16,7 @@ import java.util.List;
  * @param responseCount requests that were executed and reached their response time
  * @param lateResponseCount those of them that the emulator's own work delayed by more than {@link #LATE_THRESHOLD_MILLIS}
  * @param storageFullCount PUTs refused for lack of memory or disk space
+ * @param peakClientConnections the most connections that one named client has had, each counted from its first request
  */
 public record EmulatorStatistics(
         long timeMillis,
@@ -27,7 +28,8 @@ public record EmulatorStatistics(
         long deletedVirtualObjectCount,
         long responseCount,
         long lateResponseCount,
-        long storageFullCount) {
+        long storageFullCount,
+        long peakClientConnections) {
 
     /** A response is late if it is sent this long after the time that the latency profile chose. */
     public static final long LATE_THRESHOLD_MILLIS = 25;

@@ -34,6 +34,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private final ExecutorService executor;
     private final Semaphore requestPermits;
     private CountDownLatch lastTaskCompletion = new CountDownLatch(0);
+    private boolean connectionCounted;
 
     /** Null between requests, and while the rest of a refused request is discarded. */
     private @Nullable RequestAssembler assembler;
@@ -71,6 +72,10 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
             if (message instanceof HttpRequest request) {
                 security.authenticateRequest(request);
                 assembler = new RequestAssembler(request, storage);
+                if (!connectionCounted) {
+                    connectionCounted = true;
+                    processor.countConnection(channel, assembler.getClient());
+                }
             }
             if (assembler != null && message instanceof HttpContent content) {
                 assembler.appendBytes(content.content());

@@ -37,6 +37,10 @@ final class RequestAssembler {
         content = storage.allocateContent();
     }
 
+    String getClient() {
+        return head.client();
+    }
+
     void appendBytes(ByteBuf bytes) throws StorageFullException {
         checkBodySize(content.getSizeBytes() + document.size() + bytes.readableBytes());
         if (isUpload) {

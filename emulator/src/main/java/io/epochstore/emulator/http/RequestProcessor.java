@@ -53,6 +53,12 @@ public final class RequestProcessor {
         this.controlEndpoint = new ControlEndpoint(control);
     }
 
+    /** Counts {@code channel} as a connection of {@code client} until it closes. */
+    void countConnection(Channel channel, String client) {
+        Runnable removeConnection = counters.getConnections().addConnection(client);
+        var _ = channel.closeFuture().addListener(_ -> removeConnection.run());
+    }
+
     void processExchange(Exchange exchange) throws IOException, InterruptedException, ExecutionException {
         Request request = exchange.getRequest();
         RequestHead head = request.head();

@@ -21,6 +21,7 @@ public final class RequestCounters {
     private final ConcurrentMap<Source, Totals> traffic = new ConcurrentHashMap<>();
     private final LongAdder responseCount = new LongAdder();
     private final LongAdder lateResponseCount = new LongAdder();
+    private final ConnectionCounts connections = new ConnectionCounts();
     private final LongAdder storageFullCount = new LongAdder();
 
     public void recordRequest(String client, Operation operation) {
@@ -43,6 +44,10 @@ public final class RequestCounters {
         storageFullCount.increment();
     }
 
+    public ConnectionCounts getConnections() {
+        return connections;
+    }
+
     public EmulatorStatistics createSnapshot(Usage usage, EventLog events) {
         List<Traffic> entries = new ArrayList<>();
         traffic.forEach((source, totals) -> entries.add(new Traffic(
@@ -61,7 +66,8 @@ public final class RequestCounters {
                 events.getTotalCount(StoreEvent.Type.VIRTUAL_DELETED),
                 responseCount.sum(),
                 lateResponseCount.sum(),
-                storageFullCount.sum());
+                storageFullCount.sum(),
+                connections.getPeakCount());
     }
 
     private Totals getTotals(String client, Operation operation) {

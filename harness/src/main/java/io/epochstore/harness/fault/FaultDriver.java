@@ -68,9 +68,15 @@ public final class FaultDriver implements AutoCloseable {
                 }
             }
             case STORE_ERRORS, STORE_SLOWDOWN, STORE_LOST_RESPONSES -> injectStoreFault(fault, listAllContainers());
-            // Deletions must yield to appends, so no container is excluded from the steady-state figures.
-            case STORE_THROTTLE -> injectStoreFault(fault, List.of());
+            // Deletions and reads must yield to appends, so no container is excluded from the steady-state figures.
+            case STORE_THROTTLE, STORE_REQUEST_LIMIT -> injectStoreFault(fault, List.of());
             case WRITER_RECONNECT -> recordReconnection(fault);
+            // The load generator closes the subscriptions.
+            case READER_RESTART -> {
+                try (var _ = log.startFault(fault.type(), "subscriptions", List.of())) {
+                    context.sleepForDuration(fault);
+                }
+            }
             // The load generator truncates. Collection must not disturb appends, so no container is excluded.
             case MASS_TRUNCATE ->
                 log.startFault(fault.type(), "segments", List.of()).close();

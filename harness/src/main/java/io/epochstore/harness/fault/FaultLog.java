@@ -23,7 +23,7 @@ final class FaultLog {
 
     /** These are client requests, which impair no node, ZooKeeper or store. */
     private static final Set<FaultType> REQUEST_TYPES =
-            Set.of(FaultType.MOVE, FaultType.MASS_TRUNCATE, FaultType.WRITER_RECONNECT);
+            Set.of(FaultType.MOVE, FaultType.MASS_TRUNCATE, FaultType.READER_RESTART, FaultType.WRITER_RECONNECT);
 
     private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
     private final Consumer<String> listener;

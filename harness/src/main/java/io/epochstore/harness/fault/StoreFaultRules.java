@@ -24,6 +24,7 @@ final class StoreFaultRules {
             case STORE_THROTTLE ->
                 List.of(FaultRule.of(new FaultAction.Throttle(fault.count()))
                         .withOperations(Operation.PUT, Operation.DELETE));
+            case STORE_REQUEST_LIMIT -> List.of(FaultRule.of(new FaultAction.Throttle(fault.count())));
             default -> throw new IllegalArgumentException(fault.type() + " does not act on the store");
         };
     }

@@ -33,21 +33,31 @@ final class AppendSenders implements AutoCloseable {
     private static final long MIN_SLEEP_MICROS = 500;
 
     private final LoadContext context;
+    private final int senderCount;
     private final List<EpochstoreClient> clients;
 
     AppendSenders(LoadContext context, ClientConfig config) {
         this.context = context;
-        int senderCount = countSenders(context);
+        senderCount = countSenders(context);
+        int clientCount = Math.max(
+                senderCount,
+                Math.ceilDiv(context.workload().clients(), context.shard().count()));
         // An open loop must not block while a container is unavailable, so the buffers may use half of the heap.
-        config.setAppendBufferBytes(Runtime.getRuntime().maxMemory() / 2 / senderCount);
+        config.setAppendBufferBytes(Runtime.getRuntime().maxMemory() / 2 / clientCount);
         clients = Stream.generate(() -> EpochstoreClient.connect(config))
-                .limit(senderCount)
+                .limit(clientCount)
                 .toList();
     }
 
-    /** Returns the client of the sender whose part of the shard contains {@code segmentIndex}. */
+    /** Returns the client of a segment's reads and subscription. By default, it is that of the segment's sender. */
     EpochstoreClient getClient(int segmentIndex) {
-        return clients.get(segmentIndex / context.shard().count() % clients.size());
+        return getWriterClient(segmentIndex, 0);
+    }
+
+    /** If the workload has several clients, the writers of a segment use consecutive ones. */
+    EpochstoreClient getWriterClient(int segmentIndex, int indexInSegment) {
+        int offset = context.workload().clients() > 1 ? indexInSegment : 0;
+        return clients.get((segmentIndex / context.shard().count() + offset) % clients.size());
     }
 
     /**
@@ -60,7 +70,7 @@ final class AppendSenders implements AutoCloseable {
             throws InterruptedException, ExecutionException {
         LongAdder sentBytes = new LongAdder();
         List<Callable<Histogram>> senders = new ArrayList<>();
-        for (int index = 0; index < clients.size(); index++) {
+        for (int index = 0; index < senderCount; index++) {
             int senderIndex = index;
             senders.add(() -> runSender(senderIndex, segments, interval, startSeconds, sentBytes));
         }
@@ -86,7 +96,7 @@ final class AppendSenders implements AutoCloseable {
         Histogram lagMicros = new Histogram(2);
         RandomGenerator random = context.createRandom("writer choice " + senderIndex);
         AppendSchedule schedule = new AppendSchedule(
-                context.workload(), context.plan(), context.shard().split(senderIndex, clients.size()));
+                context.workload(), context.plan(), context.shard().split(senderIndex, senderCount));
         schedule.generateAppends(startSeconds, startSeconds + interval.toSeconds(), (seconds, segmentIndex, length) -> {
             long scheduledMicros = interval.resolveTime(seconds - startSeconds);
             long nowMicros = RunClock.readMicros();

@@ -10,18 +10,20 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 
-/** Injects the faults that act through the client: mass truncation and writer reconnection. */
+/** Injects the faults that act through the client: mass truncation, writer reconnection and reader restarts. */
 final class ClientFaults {
     private record SegmentAndWriter(LoadSegment segment, LoadWriter writer) {}
 
     private final LoadContext context;
     private final SegmentSet segments;
+    private final TailReaders tailReaders;
     private final TaskGroup tasks;
     private final Interval window;
 
-    ClientFaults(LoadContext context, SegmentSet segments, TaskGroup tasks, Interval window) {
+    ClientFaults(LoadContext context, SegmentSet segments, TailReaders tailReaders, TaskGroup tasks, Interval window) {
         this.context = context;
         this.segments = segments;
+        this.tailReaders = tailReaders;
         this.tasks = tasks;
         this.window = window;
     }
@@ -33,6 +35,15 @@ final class ClientFaults {
         for (Fault fault : context.workload().findFaults(FaultType.WRITER_RECONNECT)) {
             tasks.startTask(fault.type().toString(), () -> reconnectWriters(fault));
         }
+        for (Fault fault : context.workload().findFaults(FaultType.READER_RESTART)) {
+            tasks.startTask(fault.type().toString(), () -> restartReaders(fault));
+        }
+    }
+
+    private void restartReaders(Fault fault) throws InterruptedException {
+        RunClock.sleepUntil(window.resolveTime(fault.atSeconds()));
+        tailReaders.restartSubscriptions(
+                Math.min(window.endMicros(), window.resolveTime(fault.atSeconds() + fault.durationSeconds())));
     }
 
     private void truncateSegments(Fault fault) throws InterruptedException {
@@ -65,7 +76,7 @@ final class ClientFaults {
         RunClock.sleepUntil(Math.min(reconnectMicros, window.endMicros()));
         target.writer()
                 .reconnect(
-                        target.segment().getClient(),
+                        target.segment().getClient(target.writer()),
                         scheduledMicros -> Math.min(
                                 window.endMicros(),
                                 reconnectMicros + (long) ((scheduledMicros - disconnectMicros) * timeScale)));

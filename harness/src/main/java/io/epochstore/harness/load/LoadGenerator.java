@@ -39,7 +39,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final LoadContext context;
     private final Workload workload;
     private final AppendSenders senders;
-    private final WriterProxies proxies;
+    private final WriterClients writerClients;
     private final TailReaders tailReaders;
     private final SegmentSet segments;
     private final RandomReaders randomReaders;
@@ -70,9 +70,9 @@ public final class LoadGenerator implements AutoCloseable {
                 new ProgressMeter(),
                 new LongAccumulator(Math::max, 0));
         senders = new AppendSenders(context, createClientConfig(workload, endpoint));
-        proxies = new WriterProxies(context, createClientConfig(workload, endpoint), writerProxies);
+        writerClients = new WriterClients(context, senders, createClientConfig(workload, endpoint), writerProxies);
         tailReaders = new TailReaders(violations);
-        segments = new SegmentSet(context, senders::getClient, proxies, tailReaders);
+        segments = new SegmentSet(context, senders::getClient, writerClients, tailReaders);
         randomReaders = new RandomReaders(context, segments);
         catchUpTasks = new TaskGroup(violations::addFailure);
     }
@@ -114,7 +114,7 @@ public final class LoadGenerator implements AutoCloseable {
             expiryReader.start(senders.getClient(context.shard().index()).getAdmin(), warmupStartMicros);
             randomReaders.startTasks(tasks, window);
             new Churn(context, segments).startTasks(tasks, window);
-            new ClientFaults(context, segments, tasks, window).startTasks();
+            new ClientFaults(context, segments, tailReaders, tasks, window).startTasks();
             Duration cpuTimeBefore = readCpuTime();
             AppendSenders.Result sent = senders.sendAppends(segments, window, 0);
             double cpuSeconds = readCpuTime().minus(cpuTimeBefore).toMillis() / 1000.0;
@@ -127,7 +127,8 @@ public final class LoadGenerator implements AutoCloseable {
                     sent.sendLagP99Micros(),
                     cpuSeconds,
                     expiryReader.getExpiredUnreadBytes(),
-                    context.maxRemovalMicros().get());
+                    context.maxRemovalMicros().get(),
+                    tailReaders.getMaxCatchUpMicros());
         }
         tailReaders.close();
         tailReaders.getTraces().forEach(TailTrace::checkCompleteness);
@@ -150,7 +151,7 @@ public final class LoadGenerator implements AutoCloseable {
         catchUpTasks.close();
         tailReaders.close();
         senders.close();
-        proxies.close();
+        writerClients.close();
     }
 
     /** Waits for all requests. The completeness checks report whatever is still missing after the timeout. */

@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
 final class LoadSegment {
     private final LoadContext context;
     private final EpochstoreClient client;
-    private final WriterProxies proxies;
+    private final WriterClients writerClients;
     private final int index;
     private final SegmentTrace trace;
     private final VerifyingReader reader;
@@ -31,10 +31,11 @@ final class LoadSegment {
 
     private volatile boolean sealRequested;
 
-    LoadSegment(LoadContext context, EpochstoreClient client, WriterProxies proxies, int index, SegmentTrace trace) {
+    LoadSegment(
+            LoadContext context, EpochstoreClient client, WriterClients writerClients, int index, SegmentTrace trace) {
         this.context = context;
         this.client = client;
-        this.proxies = proxies;
+        this.writerClients = writerClients;
         this.index = index;
         this.trace = trace;
         this.reader = new VerifyingReader(client, trace);
@@ -46,6 +47,10 @@ final class LoadSegment {
 
     EpochstoreClient getClient() {
         return client;
+    }
+
+    EpochstoreClient getClient(LoadWriter writer) {
+        return writerClients.getClient(index, writer.getNumber());
     }
 
     SegmentTrace getTrace() {
@@ -119,8 +124,8 @@ final class LoadSegment {
 
     private List<LoadWriter> openWriters(List<Integer> numbers) throws InterruptedException, ExecutionException {
         List<CompletableFuture<SegmentWriter>> requests = numbers.stream()
-                .map(number -> proxies.findClient(index, number)
-                        .orElse(client)
+                .map(number -> writerClients
+                        .getClient(index, number)
                         .openWriter(
                                 trace.getSegment().id(),
                                 new UUID(context.workload().seed(), number)))

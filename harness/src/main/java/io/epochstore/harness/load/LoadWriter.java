@@ -56,6 +56,10 @@ final class LoadWriter {
         this.connection = connection;
     }
 
+    int getNumber() {
+        return number;
+    }
+
     synchronized void submitAppend(int length, long scheduledMicros) {
         Append append = new Append(number, ++lastSequence, length, scheduledMicros);
         trace.recordSend(append);

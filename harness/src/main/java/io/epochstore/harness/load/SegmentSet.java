@@ -26,7 +26,7 @@ final class SegmentSet {
 
     private final LoadContext context;
     private final IntFunction<EpochstoreClient> clientByIndex;
-    private final WriterProxies proxies;
+    private final WriterClients writerClients;
     private final TailReaders tailReaders;
     private final List<Integer> indexes;
     private final AtomicReferenceArray<LoadSegment> segments;
@@ -35,11 +35,11 @@ final class SegmentSet {
     SegmentSet(
             LoadContext context,
             IntFunction<EpochstoreClient> clientByIndex,
-            WriterProxies proxies,
+            WriterClients writerClients,
             TailReaders tailReaders) {
         this.context = context;
         this.clientByIndex = clientByIndex;
-        this.proxies = proxies;
+        this.writerClients = writerClients;
         this.tailReaders = tailReaders;
         segments = new AtomicReferenceArray<>(context.workload().segments());
         indexes = IntStream.range(0, segments.length())
@@ -68,7 +68,7 @@ final class SegmentSet {
                 retentionMillis);
         SegmentTrace trace = new SegmentTrace(traced, context.preloadedBytes(), context.violations());
         traces.add(trace);
-        LoadSegment segment = new LoadSegment(context, client, proxies, index, trace);
+        LoadSegment segment = new LoadSegment(context, client, writerClients, index, trace);
         segment.addWriters(listWriterNumbers(index));
         if (context.plan().getRole(index).tailed()) {
             tailReaders.followSegment(segment);

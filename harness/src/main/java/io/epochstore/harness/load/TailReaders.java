@@ -3,14 +3,19 @@ package io.epochstore.harness.load;
 import io.epochstore.client.Subscription;
 import io.epochstore.client.SubscriptionListener;
 import io.epochstore.harness.task.TaskGroup;
+import io.epochstore.harness.task.Tasks;
 import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.trace.TailTrace;
 import io.epochstore.harness.trace.Violations;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /** Follows segments by subscription. Bytes are compared off the client's callback thread. Thread-safe. */
 final class TailReaders implements AutoCloseable {
@@ -19,6 +24,10 @@ final class TailReaders implements AutoCloseable {
     private final Violations violations;
     private final TaskGroup tasks;
     private final Queue<TailTrace> tails = new ConcurrentLinkedQueue<>();
+    private final LongAccumulator maxCatchUpMicros = new LongAccumulator(Math::max, 0);
+
+    /** Completes when the subscriptions must close, with the time at which they resume. */
+    private volatile CompletableFuture<Long> nextRestart = new CompletableFuture<>();
 
     TailReaders(Violations violations) {
         this.violations = violations;
@@ -30,6 +39,23 @@ final class TailReaders implements AutoCloseable {
         TailTrace tail = new TailTrace(segment.getTrace(), violations);
         tails.add(tail);
         tasks.startTask("subscription", () -> runSubscription(segment, tail));
+    }
+
+    /** Closes all subscriptions until {@code resumeMicros}. Blocks until each has the bytes acknowledged before then. */
+    void restartSubscriptions(long resumeMicros) throws InterruptedException {
+        closeSubscriptions(resumeMicros);
+        RunClock.sleepUntil(resumeMicros);
+        Map<TailTrace, Long> targetOffsets = new HashMap<>();
+        tails.forEach(tail -> targetOffsets.put(tail, tail.getSegmentTrace().getVerifiableLength()));
+        Tasks.waitUntil(LoadGenerator.DRAIN_TIMEOUT, () -> {
+            targetOffsets.entrySet().removeIf(target -> target.getKey().hasReached(target.getValue()));
+            return targetOffsets.isEmpty();
+        });
+        maxCatchUpMicros.accumulate(RunClock.readMicros() - resumeMicros);
+    }
+
+    long getMaxCatchUpMicros() {
+        return maxCatchUpMicros.get();
     }
 
     boolean isCaughtUp() {
@@ -45,6 +71,12 @@ final class TailReaders implements AutoCloseable {
         tasks.close();
     }
 
+    private synchronized void closeSubscriptions(long resumeMicros) {
+        CompletableFuture<Long> restart = nextRestart;
+        nextRestart = new CompletableFuture<>();
+        restart.complete(resumeMicros);
+    }
+
     private void checkDeliveries() throws InterruptedException {
         while (true) {
             Thread.sleep(CHECK_INTERVAL);
@@ -52,22 +84,27 @@ final class TailReaders implements AutoCloseable {
         }
     }
 
-    /** Subscribes until the segment ends, and again whenever a truncation overtakes the subscription. */
-    private static void runSubscription(LoadSegment segment, TailTrace tail)
-            throws InterruptedException, ExecutionException {
+    /** Subscribes until the segment ends, and again after a restart or a truncation that overtakes the subscription. */
+    private void runSubscription(LoadSegment segment, TailTrace tail) throws InterruptedException, ExecutionException {
         long segmentId = segment.getTrace().getSegment().id();
         SubscriptionListener listener =
                 (offset, data) -> tail.recordDelivery(offset, data.asReadOnlyByteBuffer(), RunClock.readMicros());
         while (true) {
+            CompletableFuture<Long> restart = nextRestart;
             try (Subscription subscription = segment.getClient().subscribe(segmentId, tail.getNextOffset(), listener)) {
-                subscription.getCompletion().get();
-                tail.recordEndOfSegment();
-                return;
+                CompletableFuture.anyOf(subscription.getCompletion(), restart).get();
+                if (!restart.isDone()) {
+                    tail.recordEndOfSegment();
+                    return;
+                }
             } catch (ExecutionException e) {
                 if (!segment.getReader().checkReadFailure(tail.getNextOffset(), e)) {
                     return;
                 }
                 tail.recordTruncation(segment.getTrace().getProvenState().startOffset());
+            }
+            if (restart.isDone()) {
+                RunClock.sleepUntil(restart.resultNow());
             }
         }
     }

@@ -124,6 +124,8 @@ public final class ReportMerger {
         fields.put("verifiedBytes", sumShards(ShardResult::verifiedBytes));
         fields.put("readBackBytes", sumShards(ShardResult::readBackBytes));
         fields.put("storedBytes", sumShards(ShardResult::storedBytes));
+        putRatio("compressionRatio", (double) sumShards(ShardResult::readBackBytes), (double)
+                sumShards(ShardResult::storedBytes));
         fields.put("expiredUnreadBytes", sumShards(shard -> shard.load().expiredUnreadBytes()));
         fields.put("injectedFaults", cluster.faults().size());
     }
@@ -137,6 +139,10 @@ public final class ReportMerger {
         fields.put("ackedAppends", appendCount);
         putRatio("offeredMBps", sumShards(shard -> shard.load().offeredBytes()) / BYTES_PER_MB, seconds);
         putRatio("ackedMBps", sumShards(shard -> shard.statistics().timelyBytes()) / BYTES_PER_MB, seconds);
+        putRatio(
+                "sustainedMBps",
+                acknowledgedBytes / BYTES_PER_MB,
+                RunClock.toSeconds(cluster.settledMicros() - cluster.window().startMicros()));
         putRatio("mbPerCpuSecond", acknowledgedBytes / BYTES_PER_MB, cost.nodeCpuSeconds());
         putRatio("appendsPerCpuSecond", (double) appendCount, cost.nodeCpuSeconds());
         putNumber("peakNodeRssMB", peakRssBytes == null ? null : peakRssBytes / BYTES_PER_MB);
@@ -163,6 +169,8 @@ public final class ReportMerger {
         putPercentile("ackMaxMs", acknowledgements, 100);
         putPercentile("steadyAckP99Ms", mergeHistograms(Metric.STEADY_ACK), 99);
         putPercentile("tailDeliveryP99Ms", mergeHistograms(Metric.TAIL_DELIVERY), 99);
+        long catchUpMicros = findShardMaximum(shard -> shard.load().readerCatchUpMicros());
+        putNumber("readerCatchUpSeconds", catchUpMicros == 0 ? null : RunClock.toSeconds(catchUpMicros));
         putPercentile("randomReadP99Ms", mergeHistograms(Metric.RANDOM_READ), 99);
         putPercentile("timeLookupP99Ms", mergeHistograms(Metric.TIME_LOOKUP), 99);
         putRatio(
@@ -211,6 +219,7 @@ public final class ReportMerger {
                 "requestDollarsPerTB",
                 RequestPrices.forProfile(cluster.workload().storeProfile())::computeDollars,
                 gigabytes / 1000);
+        putTraffic("peakStoreConnections", StoreTraffic::peakNodeConnections, 1);
         putNumber("collectedChunksPerSecond", cluster.garbage().collectedChunksPerSecond());
         fields.put("peakGarbageBytes", cluster.garbage().peakBytes());
         putNumber("maxGarbageAgeSeconds", cluster.garbage().maxAgeMillis() / 1000.0);

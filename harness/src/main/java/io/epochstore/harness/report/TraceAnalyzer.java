@@ -10,6 +10,7 @@ import io.epochstore.harness.trace.ReadSample;
 import io.epochstore.harness.trace.SegmentTrace;
 import io.epochstore.harness.trace.ShardTrace;
 import io.epochstore.harness.trace.TailTrace;
+import io.epochstore.harness.workload.FaultType;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -49,18 +50,32 @@ public final class TraceAnalyzer {
     }
 
     public static TraceStatistics analyzeTrace(ShardTrace trace, ClusterResult cluster) {
-        return new TraceAnalyzer(cluster).computeStatistics(trace);
+        return new TraceAnalyzer(cluster).computeStatistics(trace, findReaderRestarts(trace, cluster));
     }
 
-    private TraceStatistics computeStatistics(ShardTrace trace) {
+    /** Returns the intervals from the start of each restart until the subscriptions had caught up. */
+    private static List<Interval> findReaderRestarts(ShardTrace trace, ClusterResult cluster) {
+        return cluster.faults().stream()
+                .filter(fault -> fault.type() == FaultType.READER_RESTART)
+                .map(fault -> new Interval(
+                        fault.active().startMicros(),
+                        fault.active().endMicros() + trace.summary().readerCatchUpMicros()))
+                .toList();
+    }
+
+    private TraceStatistics computeStatistics(ShardTrace trace, List<Interval> readerRestarts) {
         for (SegmentTrace segment : trace.segments()) {
             int containerId = segment.getSegment().computeContainerId();
             segment.getAppends().forEach(entry -> addAppend(containerId, entry));
         }
         for (TailTrace tail : trace.tails()) {
             int containerId = tail.getSegmentTrace().getSegment().computeContainerId();
-            tail.forEachDelivery((append, timeMicros) ->
-                    addIfSteady(Metric.TAIL_DELIVERY, containerId, append.scheduledMicros(), timeMicros));
+            tail.forEachDelivery((append, timeMicros) -> {
+                if (readerRestarts.stream()
+                        .noneMatch(restart -> restart.overlaps(append.scheduledMicros(), timeMicros))) {
+                    addIfSteady(Metric.TAIL_DELIVERY, containerId, append.scheduledMicros(), timeMicros);
+                }
+            });
         }
         for (ReadSample read : trace.randomReads()) {
             addIfSteady(Metric.RANDOM_READ, read.containerId(), read.startMicros(), read.endMicros());
@@ -99,10 +114,21 @@ public final class TraceAnalyzer {
         timeline.addAppend(startMicros, endMicros, entry.append().length());
         addLatency(Metric.ACK, endMicros - startMicros);
         addIfSteady(Metric.STEADY_ACK, containerId, startMicros, endMicros);
-        for (int index : disruptionIndexesByContainer.get(containerId)) {
-            if (disruptions.get(index).interval().extendBy(STALL_MARGIN_SECONDS).overlaps(startMicros, endMicros)) {
+        addStalls(disruptionIndexesByContainer.get(containerId), startMicros, endMicros);
+    }
+
+    /** An append that a node failure delayed counts under that failure, and not under a move near it. */
+    private void addStalls(List<Integer> disruptionIndexes, long startMicros, long endMicros) {
+        boolean delayedByFailure = disruptionIndexes.stream()
+                .map(disruptions::get)
+                .anyMatch(each ->
+                        each.category().isNodeFailure() && each.interval().overlaps(startMicros, endMicros));
+        for (int index : disruptionIndexes) {
+            Disruption disruption = disruptions.get(index);
+            if (disruption.interval().extendBy(STALL_MARGIN_SECONDS).overlaps(startMicros, endMicros)
+                    && !(delayedByFailure && disruption.category() == FaultType.Category.PLANNED)) {
                 stallMicros[index] =
-                        Math.max(stallMicros[index], disruptions.get(index).computeStallMicros(startMicros, endMicros));
+                        Math.max(stallMicros[index], disruption.computeStallMicros(startMicros, endMicros));
             }
         }
     }

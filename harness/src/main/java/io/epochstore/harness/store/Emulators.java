@@ -72,7 +72,8 @@ public final class Emulators implements AutoCloseable {
                 increase.applyAsLong(each -> each.getRequestCount(Operation.DELETE)),
                 increase.applyAsLong(each -> each.getRequestCount(Operation.LIST)),
                 increase.applyAsLong(each -> each.getPayloadBytes(Operation.PUT)),
-                increase.applyAsLong(each -> each.getPayloadBytes(Operation.GET)));
+                increase.applyAsLong(each -> each.getPayloadBytes(Operation.GET)),
+                sumCounter(after, EmulatorStatistics::peakClientConnections));
     }
 
     /** Returns how well the emulators have followed their profile since {@link #readStatistics} returned {@code before}. */

@@ -11,6 +11,7 @@ import io.epochstore.harness.workload.Shard;
  * @param cpuSeconds the generator process's CPU time in the window, verification included
  * @param expiredUnreadBytes bytes acknowledged near a takeover or fault that were removed before they were read back
  * @param maxRemovalMicros the latency of the slowest truncation or deletion, or 0 if there was none
+ * @param readerCatchUpMicros how long the subscriptions needed to catch up after a restart, or 0 if there was none
  */
 public record LoadSummary(
         Shard shard,
@@ -19,4 +20,5 @@ public record LoadSummary(
         long sendLagP99Micros,
         double cpuSeconds,
         long expiredUnreadBytes,
-        long maxRemovalMicros) {}
+        long maxRemovalMicros,
+        long readerCatchUpMicros) {}

@@ -83,7 +83,12 @@ public final class TailTrace {
 
     /** Returns whether every acknowledged byte has been delivered, or no longer can be. */
     public boolean isCaughtUp() {
-        return segmentTrace.isDeletionRequested() || getNextOffset() >= segmentTrace.getVerifiableLength();
+        return hasReached(segmentTrace.getVerifiableLength());
+    }
+
+    /** Returns whether the bytes below {@code offset} have been delivered, or no longer can be. */
+    public boolean hasReached(long offset) {
+        return segmentTrace.isDeletionRequested() || getNextOffset() >= offset;
     }
 
     /** Checks, once no append is in progress, that every acknowledged byte was delivered, and no stray byte. */

@@ -29,7 +29,7 @@ public record Fault(
         checkFraction("fraction", fraction);
         checkNonNegative("multiplier", multiplier);
         switch (type) {
-            case STORE_THROTTLE -> checkPositive("count", count);
+            case STORE_THROTTLE, STORE_REQUEST_LIMIT -> checkPositive("count", count);
             case STORE_SLOWDOWN -> checkPositive("multiplier", multiplier);
             case STORE_ERRORS, STORE_LOST_RESPONSES, MASS_TRUNCATE, WRITER_RECONNECT ->
                 checkPositive("fraction", fraction);

@@ -19,8 +19,10 @@ public enum FaultType {
     STORE_ERRORS(Category.STORE),
     STORE_SLOWDOWN(Category.STORE),
     STORE_THROTTLE(Category.STORE),
+    STORE_REQUEST_LIMIT(Category.STORE),
     STORE_LOST_RESPONSES(Category.STORE),
     MASS_TRUNCATE(Category.CLIENT),
+    READER_RESTART(Category.CLIENT),
     WRITER_RECONNECT(Category.CLIENT);
 
     /** What a fault acts on and, for nodes, how the cluster learns of it. */

@@ -17,6 +17,7 @@ public record Workload(
         int containers,
         int segments,
         int writers,
+        int clients,
         int nodeCores,
         double warmupSeconds,
         double durationSeconds,
@@ -67,6 +68,7 @@ public record Workload(
         checkRange("containers", containers, 1, MAX_CONTAINERS);
         checkRange("segments", segments, 1, MAX_HANDLES);
         checkRange("writers", writers, 1, MAX_HANDLES);
+        checkRange("clients", clients, 0, 1024);
         checkRange("nodeCores", nodeCores, 0, 1024);
         checkNonNegative("warmupSeconds", warmupSeconds);
         checkPositive("durationSeconds", durationSeconds);

@@ -23,6 +23,7 @@ import io.epochstore.harness.workload.Shard;
 import io.epochstore.harness.workload.Workloads;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -34,12 +35,13 @@ class ReportMergerTest {
     private static final Interval WINDOW = Interval.ofSeconds(0, 100);
 
     private final Violations violations = new Violations();
+    private final List<Takeover> takeovers = new ArrayList<>(List.of(createTakeover(0, 22), createTakeover(1, 60)));
     private final ClusterResult cluster = new ClusterResult(
             Workloads.createWorkload("'faults': [{'type': 'kill'}]"),
             WINDOW,
             toMicros(110),
             List.of(new FaultEvent(FaultType.KILL, Interval.ofSeconds(toMicros(20), 30), List.of(0))),
-            List.of(createTakeover(0, 22), createTakeover(1, 60)),
+            takeovers,
             List.of(2L, 2L),
             new GarbageSummary(null, 0, 0),
             null,
@@ -58,10 +60,22 @@ class ReportMergerTest {
         assertFigure(report, "takeoverP99Ms", 500);
         assertFigure(report, "unexplainedTakeovers", 1);
         assertFigure(report, "mbPerCpuSecond", 2.5);
+        assertFigure(report, "sustainedMBps", 0.045);
         assertThat(report.fields())
                 .containsEntry("valid", true)
                 .containsEntry("silentStallMaxMs", null)
                 .containsEntry("putsPerGB", null);
+    }
+
+    @Test
+    void appendThatACrashDelaysIsNoStallOfAnEarlierMove() {
+        takeovers.addFirst(new Takeover(0, 1, "node-2", toMicros(17), toMicros(17.3), 9, 0, true));
+
+        Report report =
+                mergeShards(List.of(createShard(0, 0, Map.of(17.0, 0.4, 19.9, 2.5)), createShard(1, 0, Map.of())));
+
+        assertFigure(report, "plannedStallP99Ms", 400);
+        assertFigure(report, "crashStallMaxMs", 2400);
     }
 
     @Test
@@ -154,7 +168,7 @@ class ReportMergerTest {
                         segment.getVerifiableLength(),
                         toMicros(sendSeconds + latencySeconds))));
         LoadSummary summary = new LoadSummary(
-                new Shard(containerId, 2), WINDOW, segment.getVerifiableLength(), sendLagMicros, 1, 0, 0);
+                new Shard(containerId, 2), WINDOW, segment.getVerifiableLength(), sendLagMicros, 1, 0, 0, 0);
         ShardTrace trace =
                 new ShardTrace(summary, List.of(segment), List.of(), List.of(), List.of(), List.of(), violations);
         return new ShardResult(summary, TraceAnalyzer.analyzeTrace(trace, cluster), 0, 0, 0, violations.toSummary());

@@ -18,7 +18,7 @@ class TraceFileTest {
         tail.recordDelivery(0, ByteBuffer.wrap(fixture.acknowledgeAppend(1, 1, 0)), 5);
         fixture.acknowledgeAppend(1, 2, 150);
         fixture.trace.checkReadEnd(100, 0);
-        LoadSummary summary = new LoadSummary(new Shard(1, 2), new Interval(1, 2), 200, 3, 4, 5, 6);
+        LoadSummary summary = new LoadSummary(new Shard(1, 2), new Interval(1, 2), 200, 3, 4, 5, 6, 7);
         List<ReadSample> reads = List.of(new ReadSample(0, 1, 2, 3));
         Path file = directory.resolve("trace");
 
