@@ -3,6 +3,7 @@ package io.epochstore.server.controller;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.CoalescingTask;
 import io.epochstore.runtime.Environment;
@@ -156,16 +157,15 @@ public final class ClusterAgent implements AutoCloseable {
                         || tickCount - writeFailureTick < FailureDetector.SILENCE_TICKS
                         || controller.shouldResign(
                                 view, this::getHealth, environment.clock().nanoTime()));
-        long current = view.assignment().getController();
-        if (detector.hasRecentHeartbeat(current) && Election.mayControl(getHealth(current))) {
-            heartbeat.setWorkingController(current);
-        }
-        if (Election.isControllerOrStandby(view, self)) {
-            heartbeat.setMonitorsAll(true);
-            view.assignment().getMembersList().stream()
-                    .mapToLong(entry -> entry.getMember().getIncarnation())
-                    .filter(member -> member != self && !detector.hasRecentHeartbeat(member))
-                    .forEach(heartbeat::addUnheardPeers);
+        heartbeat.setMonitorsAll(Election.isControllerOrStandby(view, self));
+        for (MemberEntry entry : view.assignment().getMembersList()) {
+            long member = entry.getMember().getIncarnation();
+            boolean heard = detector.hasRecentHeartbeat(member);
+            if (heard && !heartbeat.getMonitorsAll()) {
+                heartbeat.addHeardPeers(member);
+            } else if (!heard && heartbeat.getMonitorsAll() && member != self) {
+                heartbeat.addUnheardPeers(member);
+            }
         }
         ownHealth = new PeerHealth.Alive(heartbeat.build());
         localMember.publishHeartbeat(ownHealth.heartbeat());

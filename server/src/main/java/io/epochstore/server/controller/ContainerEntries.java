@@ -20,6 +20,10 @@ final class ContainerEntries {
             }
         } else if (report.getState() == HostedContainer.State.FAILED) {
             applyOpenFailure(entry, member);
+        } else if (report.getState() == HostedContainer.State.STOPPED
+                && report.getPosition().getEpoch() > entry.getEpoch()) {
+            // The owner is fenced. Clients hold the stopped epoch's route, so no request would ever show it that.
+            entry.setEpoch(report.getPosition().getEpoch() + 1).setServing(false);
         }
     }
 

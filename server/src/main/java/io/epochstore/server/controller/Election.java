@@ -8,8 +8,10 @@ import io.epochstore.server.heartbeat.FailureDetector;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.math.RoundingMode;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -58,13 +60,16 @@ final class Election {
     static List<Member> selectMonitoredPeers(ClusterView view, long self, boolean candidate) {
         long controller = view.assignment().getController();
         boolean monitorsAll = isControllerOrStandby(view, self);
-        List<Long> witnesses = candidate ? selectWitnesses(view, self) : List.of();
+        Set<Long> selected = new HashSet<>(candidate ? selectWitnesses(view, self) : List.of());
+        selected.add(controller);
+        if (streamSuccessors(view).skip(STANDBY_COUNT).limit(1).anyMatch(member -> member == self)) {
+            // Otherwise nobody could contradict a controller that has lost its paths to all standbys.
+            streamSuccessors(view).limit(STANDBY_COUNT).forEach(selected::add);
+        }
         return view.assignment().getMembersList().stream()
                 .map(MemberEntry::getMember)
                 .filter(member -> member.getIncarnation() != self)
-                .filter(member -> monitorsAll
-                        || member.getIncarnation() == controller
-                        || witnesses.contains(member.getIncarnation()))
+                .filter(member -> monitorsAll || selected.contains(member.getIncarnation()))
                 .sorted(Comparator.comparing(member -> member.getIncarnation() != controller))
                 .toList();
     }
@@ -104,29 +109,25 @@ final class Election {
         // replace each other in turn.
         boolean live = isSuccessor(cluster.view(), cluster.self());
         return switch (cluster.getHealth(cluster.getController())) {
-            case PeerHealth.Missing.UNKNOWN, PeerHealth.Missing.UNREACHABLE -> false;
+            case PeerHealth.Missing.UNKNOWN, PeerHealth.Missing.UNREACHABLE, PeerHealth.Missing.UNRESOLVED -> false;
             case PeerHealth.Missing.REFUSED -> live && !membership.suspectsSelf(cluster.nowNanos());
             case PeerHealth.Missing.SILENT ->
                 live
                         && !gracePeriod.isRunning(cluster.nowNanos())
                         && membership.isSilenceConfirmed(controller.get(), cluster.nowNanos())
-                        && isConfirmedByWitnesses(cluster);
+                        && hearsHalfOfWitnesses(cluster);
             case PeerHealth.Alive health ->
-                !mayControl(health) && mayControl(cluster.getHealth(cluster.self())) && isConfirmedByWitnesses(cluster);
+                !mayControl(health) && mayControl(cluster.getHealth(cluster.self())) && hearsHalfOfWitnesses(cluster);
         };
     }
 
-    /** Returns whether half of the observer's witnesses lack a working controller too. Otherwise the fault is its own. */
-    private static boolean isConfirmedByWitnesses(Observation cluster) {
+    /** A member that monitors only the controller could not tell its silence from an isolation of its own. */
+    private static boolean hearsHalfOfWitnesses(Observation cluster) {
         List<PeerHealth> witnesses = selectWitnesses(cluster.view(), cluster.self()).stream()
                 .map(cluster::getHealth)
                 .filter(health -> !health.equals(PeerHealth.Missing.REFUSED))
                 .toList();
-        long confirmationCount = witnesses.stream()
-                .filter(health ->
-                        health.isAlive() && health.heartbeat().getWorkingController() != cluster.getController())
-                .count();
-        return 2 * confirmationCount >= witnesses.size();
+        return 2 * witnesses.stream().filter(PeerHealth::isAlive).count() >= witnesses.size();
     }
 
     /** Returns the live members that follow {@code self} cyclically, so that no member is the witness of many. */

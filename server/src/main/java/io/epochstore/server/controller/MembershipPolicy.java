@@ -158,7 +158,8 @@ final class MembershipPolicy {
             case PeerHealth.Alive health ->
                 !health.hasStoreHealth(StoreHealth.UNREACHABLE)
                         || (entry.getLive() && !isStoreFailureConfirmed(member, cluster));
-            case PeerHealth.Missing.UNKNOWN, PeerHealth.Missing.UNREACHABLE -> entry.getLive();
+            case PeerHealth.Missing.UNKNOWN, PeerHealth.Missing.UNREACHABLE, PeerHealth.Missing.UNRESOLVED ->
+                entry.getLive();
             case PeerHealth.Missing.SILENT ->
                 entry.getLive() && !(isSilenceConfirmed(member, cluster.nowNanos()) && hearsHalf);
             case PeerHealth.Missing.REFUSED -> entry.getLive() && suspectsSelf(cluster.nowNanos());

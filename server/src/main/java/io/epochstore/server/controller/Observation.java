@@ -73,7 +73,8 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
     /** Returns whether ZooKeeper confirms the failure of {@code member}: it has no session, or its node id has another. */
     boolean hasExited(Member member) {
         PeerHealth health = getHealth(member.getIncarnation());
-        return (health.isSilent() || health.equals(PeerHealth.Missing.REFUSED))
+        return health.isFailed()
+                && !health.equals(PeerHealth.Missing.UNREACHABLE)
                 && view.hasRegistrations()
                 && (!view.registrations().containsKey(member.getIncarnation())
                         || view.registrations().values().stream()

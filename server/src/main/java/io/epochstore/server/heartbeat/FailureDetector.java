@@ -3,12 +3,14 @@ package io.epochstore.server.heartbeat;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import com.google.common.base.Throwables;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Cancellable;
 import io.grpc.Status;
 import java.net.ConnectException;
+import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -61,9 +63,13 @@ public final class FailureDetector {
         if (monitor.refusing && isRefusalConfirmed(incarnation)) {
             return PeerHealth.Missing.REFUSED;
         }
-        return monitor.health.isSilent() && isHeardByOther(incarnation)
-                ? PeerHealth.Missing.UNREACHABLE
-                : monitor.health;
+        if (!monitor.health.isSilent()) {
+            return monitor.health;
+        }
+        if (isHeardByOther(incarnation)) {
+            return PeerHealth.Missing.UNREACHABLE;
+        }
+        return monitor.unresolved ? PeerHealth.Missing.UNRESOLVED : PeerHealth.Missing.SILENT;
     }
 
     /** Returns the peers whose address has refused a connection since their last heartbeat, confirmed or not. */
@@ -120,9 +126,10 @@ public final class FailureDetector {
 
     /** Only a peer that could be the controller instead of this observer counts. */
     private boolean isHeardByOther(long incarnation) {
-        return hasWitness(heartbeat -> heartbeat.getMonitorsAll()
-                && !heartbeat.getResigned()
-                && !heartbeat.getUnheardPeersList().contains(incarnation));
+        return hasWitness(heartbeat -> !heartbeat.getResigned()
+                && (heartbeat.getMonitorsAll()
+                        ? !heartbeat.getUnheardPeersList().contains(incarnation)
+                        : heartbeat.getHeardPeersList().contains(incarnation)));
     }
 
     private boolean hasWitness(Predicate<Heartbeat> condition) {
@@ -144,10 +151,9 @@ public final class FailureDetector {
 
     /** Returns {@code heartbeat} without the fields that change too often to justify an immediate evaluation. */
     private static Heartbeat clearCounters(Heartbeat heartbeat) {
-        Heartbeat.Builder states = heartbeat.toBuilder()
-                .clearMaxAppendLatencyMillis()
-                .clearWorkingController()
-                .clearReceivesAppends();
+        Heartbeat.Builder states =
+                heartbeat.toBuilder().clearMaxAppendLatencyMillis().clearReceivesAppends();
+
         for (HostedContainer.Builder container : states.getContainersBuilderList()) {
             container
                     .clearLoadBytesPerSecond()
@@ -181,6 +187,7 @@ public final class FailureDetector {
         private long silentTicks = -STARTUP_TICKS;
         private long closedStreamCount;
         private boolean refusing;
+        private boolean unresolved;
 
         PeerMonitor(Member peer) {
             this.peer = peer;
@@ -247,6 +254,7 @@ public final class FailureDetector {
             silentTicks = 0;
             closedStreamCount = 0;
             refusing = false;
+            unresolved = false;
             latestStates = states;
             health = new PeerHealth.Alive(heartbeat);
             if (changed) {
@@ -256,6 +264,8 @@ public final class FailureDetector {
 
         private void onStreamClosed(HeartbeatStream stream, Status status) {
             streams.remove(stream);
+            unresolved = status.getCause() != null
+                    && Throwables.getRootCause(status.getCause()) instanceof UnknownHostException;
             if (isConnectionRefused(status)) {
                 setRefusing();
             } else if (streams.isEmpty() && ++closedStreamCount <= IMMEDIATE_RECONNECT_COUNT) {

@@ -25,6 +25,8 @@ public sealed interface PeerHealth {
         SILENT,
         /** It is silent, but another observer hears it, so only the path between the two has failed. */
         UNREACHABLE,
+        /** It is silent, and the observer cannot resolve its name, which says nothing about the peer. */
+        UNRESOLVED,
         /** It has crashed: its address refuses the connections of two observers, or belongs to another process. */
         REFUSED;
 

@@ -86,7 +86,9 @@ public final class ContainerHost implements AutoCloseable {
             ContainerSupervisor supervisor = supervisors.get(containerId);
             Optional<ContainerStatus> status = supervisor.getTenure().flatMap(Tenure::getServingStatus);
             if (status.isPresent() && !status.get().isDamaged()) {
-                anyOpened |= progressMeters.get(containerId).recordServing(status.get(), interval);
+                anyOpened |= progressMeters
+                        .get(containerId)
+                        .recordServing(status.get().hint(), status.get().commitPending(), interval);
             } else {
                 progressMeters.get(containerId).recordNotServing(supervisor.mustServe(), interval);
             }
@@ -211,8 +213,14 @@ public final class ContainerHost implements AutoCloseable {
             report = Optional.of(HostedContainer.newBuilder()
                     .setState(failed ? HostedContainer.State.FAILED : HostedContainer.State.OPENING));
         }
-        return report.map(builder ->
-                builder.setContainerId(containerId).setWaitMillis(waitMillis).build());
+        return report.or(() -> supervisor
+                        .getUnrecordedClaim()
+                        .map(claim -> HostedContainer.newBuilder()
+                                .setState(HostedContainer.State.STOPPED)
+                                .setPosition(claim)))
+                .map(builder -> builder.setContainerId(containerId)
+                        .setWaitMillis(waitMillis)
+                        .build());
     }
 
     private static Optional<HostedContainer.Builder> sampleInstance(Tenure tenure) {

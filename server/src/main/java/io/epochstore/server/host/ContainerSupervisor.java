@@ -47,6 +47,7 @@ final class ContainerSupervisor {
     private final RoleWatch roles;
     private volatile @Nullable Tenure tenure;
     private volatile @Nullable EpochPosition sealedPosition;
+    private volatile @Nullable EpochPosition claimedPosition;
     private volatile @Nullable RequestException openFailure;
 
     // Guarded by this.
@@ -155,6 +156,13 @@ final class ContainerSupervisor {
     /** Returns the end of the latest epoch that this node has sealed. */
     Optional<EpochPosition> getSealedPosition() {
         return Optional.ofNullable(sealedPosition);
+    }
+
+    /** Returns the start of the latest epoch that this node has claimed, if the assignment has only an earlier one. */
+    Optional<EpochPosition> getUnrecordedClaim() {
+        return Optional.ofNullable(claimedPosition)
+                .filter(claim -> claim.getRestoreCount() == getRestoreCount()
+                        && claim.getEpoch() > roles.getEntry().getEpoch());
     }
 
     void closeInstance() {
@@ -274,6 +282,7 @@ final class ContainerSupervisor {
         ContainerStatus status = scheduler.await(container.open(hint));
         long durationMillis = stopwatch.elapsed().toMillis();
         openFailure = null;
+        getTenure().ifPresent(current -> claimedPosition = current.toPosition(status.hint()));
         context.routingTable().mergeServingRoute(containerId, context.self(), status.epoch());
         context.metrics().recordTakeover(planned, stopwatch.elapsed(), status.takeover());
         listener.onTakeover(TakeoverReport.newBuilder()

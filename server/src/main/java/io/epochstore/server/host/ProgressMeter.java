@@ -1,6 +1,5 @@
 package io.epochstore.server.host;
 
-import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import java.time.Duration;
 
@@ -21,13 +20,13 @@ final class ProgressMeter {
         waitMillis = mustServe ? waitMillis + interval.toMillis() : 0;
     }
 
-    /** Records an {@code interval} that ended with {@code status}. Returns whether it is the first since the assignment. */
-    boolean recordServing(ContainerStatus status, Duration interval) {
+    /** Records an {@code interval} with a serving instance, and returns whether it is the first since the assignment. */
+    boolean recordServing(TakeoverHint newPosition, boolean commitPending, Duration interval) {
         boolean firstOpen = !opened;
-        boolean committed = status.epoch() == position.epoch() && status.hint().logOffset() > position.logOffset();
+        boolean committed = newPosition.epoch() == position.epoch() && newPosition.logOffset() > position.logOffset();
         opened = true;
-        position = status.hint();
-        waiting = status.commitPending();
+        position = newPosition;
+        waiting = commitPending;
         // Idle time only reduces the wait, because clients back off between the failures of their appends.
         long changeMillis = waiting ? interval.toMillis() : -interval.toMillis();
         waitMillis = firstOpen || committed ? 0 : Math.max(0, waitMillis + changeMillis);

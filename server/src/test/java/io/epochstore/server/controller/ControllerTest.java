@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.assignment.ClusterView;
@@ -181,6 +182,23 @@ class ControllerTest extends ControllerFixture {
                 .forEach(entry -> entry.clearEpoch().clearServing().clearHint());
         assignment = restored.build();
         assertNothingMoves();
+    }
+
+    @Test
+    void ownerReopensAfterAnotherMemberClaimedAndStoppedLaterEpoch() {
+        heartbeatEdits.put(
+                2L,
+                heartbeat -> heartbeat
+                        .addContainersBuilder()
+                        .setContainerId(0)
+                        .setState(HostedContainer.State.STOPPED)
+                        .getPositionBuilder()
+                        .setEpoch(2));
+        runStep();
+
+        assertThat(assignment.getContainers(0))
+                .extracting(ContainerEntry::getOwner, ContainerEntry::getEpoch, ContainerEntry::getServing)
+                .containsExactly(1L, 3L, false);
     }
 
     private void startDrainOfMemberTwo() {

@@ -46,12 +46,11 @@ class ElectionTest extends ControllerFixture {
     @Test
     void memberDoesNotReplaceControllerThatItsWitnessHears() {
         controller = new Controller(3);
-        failures.put(1L, PeerHealth.Missing.SILENT);
+        failures.put(1L, PeerHealth.Missing.UNREACHABLE);
         storeHealths.put(3L, StoreHealth.SUSPECT);
-        heartbeatEdits.put(2L, heartbeat -> heartbeat.setWorkingController(1));
         assertThat(mayClaimWithinSeconds(60)).isFalse();
 
-        heartbeatEdits.clear();
+        failures.put(1L, PeerHealth.Missing.SILENT);
         assertThat(mayClaimWithinSeconds(0)).isTrue();
     }
 

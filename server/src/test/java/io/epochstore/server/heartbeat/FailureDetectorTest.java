@@ -79,14 +79,18 @@ class FailureDetectorTest {
 
     @ParameterizedTest
     @MethodSource("listObserverErrors")
-    void errorOtherThanRefusalIsOnlySilence(IOException error) {
+    void errorOtherThanRefusalProvesNoCrash(IOException error) {
         for (int tick = 0; tick < FailureDetector.SILENCE_TICKS; tick++) {
             IntStream.range(0, 3).forEach(_ -> streams.getLast().failWith(error));
             assertThat(detector.getHealth(PEER).isFailed()).isFalse();
             detector.onTick();
         }
 
-        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
+        assertThat(detector.getHealth(PEER))
+                .isEqualTo(
+                        error instanceof UnknownHostException
+                                ? PeerHealth.Missing.UNRESOLVED
+                                : PeerHealth.Missing.SILENT);
     }
 
     @Test
