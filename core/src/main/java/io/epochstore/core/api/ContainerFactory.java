@@ -5,8 +5,17 @@ import java.util.concurrent.CompletableFuture;
 
 /** Creates the containers of one node, which share its memory budgets, block cache and allocator. Thread-safe. */
 public interface ContainerFactory {
-    /** Returns a new instance that has made no store request. The caller must hand it off or close it. */
-    Container createContainer(int containerId);
+    /**
+     * Returns a new instance that has made no store request. The caller must hand it off or close it.
+     *
+     * @param loadBytesPerSecond the expected ingest rate, which orders the takeovers that wait for memory
+     */
+    Container createContainer(int containerId, long loadBytesPerSecond);
+
+    /** Returns an instance of a container whose load is unknown. */
+    default Container createContainer(int containerId) {
+        return createContainer(containerId, 0);
+    }
 
     /** Returns whether the store has an epoch of the container after {@code epoch}. Makes one attempt. */
     CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch);
@@ -23,4 +32,6 @@ public interface ContainerFactory {
      * budget is overdrawn by a quarter.
      */
     MemoryBudget getAppendBudget();
+
+    TakeoverUsage getTakeoverUsage();
 }

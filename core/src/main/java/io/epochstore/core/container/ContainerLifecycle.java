@@ -74,6 +74,7 @@ final class ContainerLifecycle {
 
     private final NodeResources node;
     private final int containerId;
+    private final long loadBytesPerSecond;
     private final SerialExecutor executor;
     private final InstanceResources instance;
     private final Queue<Request> queued = new ArrayDeque<>();
@@ -95,15 +96,16 @@ final class ContainerLifecycle {
     private volatile TakeoverHint lastPosition = TakeoverHint.NONE;
     private volatile ContainerStatus.TakeoverCost takeoverCost = ContainerStatus.TakeoverCost.NONE;
 
-    ContainerLifecycle(NodeResources node, int containerId) {
+    ContainerLifecycle(NodeResources node, int containerId, long loadBytesPerSecond) {
         this.node = node;
         this.containerId = containerId;
+        this.loadBytesPerSecond = loadBytesPerSecond;
         executor = new GuardedExecutor(node.environment().scheduler().newSerialExecutor(), this::terminateAfterFailure);
         var account = new MemoryAccount(
                 node.appendMemory().getBudget(),
                 () -> owner == null || node.appendMemory().getServedContainerCount() > 1);
         instance = new InstanceResources(account, new LoadCounters(), this::submitCommand, () -> retentionPaused);
-        nextScope = new EpochScope(node, containerId);
+        nextScope = new EpochScope(node, containerId, loadBytesPerSecond);
         refusal = new ContainerException(
                 ErrorCode.NOT_OWNER, "node " + node.nodeId() + " has ended its epoch of container " + containerId);
     }
@@ -228,7 +230,7 @@ final class ContainerLifecycle {
                 damage, previous == null ? node.environment().clock().nanoTime() : previous.startNanos());
         phase = Phase.DAMAGED;
         nextScope.cancel();
-        nextScope = new EpochScope(node, containerId);
+        nextScope = new EpochScope(node, containerId, loadBytesPerSecond);
         dispatchQueued();
         executor.schedule(DAMAGED_RETRY_DELAY, () -> {
             if (phase == Phase.DAMAGED) {
@@ -240,7 +242,7 @@ final class ContainerLifecycle {
     private void startServing(EpochScope.Claim claim) {
         EpochScope scope = nextScope;
         ownerScope = scope;
-        nextScope = new EpochScope(node, containerId);
+        nextScope = new EpochScope(node, containerId, loadBytesPerSecond);
         JournalState journal = claim.state().journal();
         var context = new EpochContext(
                 scope.getEnvironment(),

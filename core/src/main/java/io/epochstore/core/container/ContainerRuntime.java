@@ -1,5 +1,7 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.api.TakeoverUsage;
+import io.epochstore.core.takeover.TakeoverBudget;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.api.Container;
@@ -67,18 +69,19 @@ public final class ContainerRuntime implements ContainerFactory {
                 new BlockCache(memory.blockCacheBytes()),
                 new RowCacheBudget(memory.rowCacheBytes()),
                 MemoryBudget.createStandalone(memory.tableWriteBytes()),
+ new TakeoverBudget(memory.takeoverBytes()),
                 new DeletionPacer(environment.clock()),
                 new CommitActivity(environment.clock()));
     }
 
     @Override
-    public Container createContainer(int containerId) {
+    public Container createContainer(int containerId, long loadBytesPerSecond) {
         checkArgument(
                 0 <= containerId && containerId < containerCount,
                 "containerId %s is outside 0 to %s",
                 containerId,
                 containerCount - 1);
-        return new SegmentContainer(node, containerId);
+        return new SegmentContainer(node, containerId, loadBytesPerSecond);
     }
 
     @Override
@@ -93,6 +96,11 @@ public final class ContainerRuntime implements ContainerFactory {
         return node.environment()
                 .scheduler()
                 .fork("read-claim", () -> EpochRecord.read(store, epoch).map(EpochRecord::getClaim));
+    }
+
+    @Override
+    public TakeoverUsage getTakeoverUsage() {
+        return node.takeoverBudget().getUsage();
     }
 
     /** Returns the pool, to which the node adds the budgets of its network buffers. */

@@ -30,7 +30,6 @@ import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Futures;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,7 +40,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private static final double MAX_BLOCKED_LOG_FRACTION = 0.875;
 
     private final EpochContext context;
-    private final UUID attemptId;
+    private final EpochScope scope;
     private final AppendMemory appendMemory;
     private final ReadAheadThrottle readAheadThrottle;
     private final LoadCounters load;
@@ -68,7 +67,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         MemoryAccount account = instance.account();
         ContainerConfig config = node.config();
         this.context = context;
-        attemptId = scope.getAttemptId();
+        this.scope = scope;
         load = instance.load();
         appendMemory = node.appendMemory();
         readAheadThrottle = node.reads().throttle();
@@ -169,7 +168,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     /** Returns the first journal and log slots that are not known to be committed. Thread-safe. */
     TakeoverHint getPosition() {
         return new TakeoverHint(
-                context.epoch(), versions.getCurrent().journal().offset() + 1, log.getCommittedOffset(), attemptId);
+                context.epoch(), versions.getCurrent().journal().offset() + 1, log.getCommittedOffset(), scope.getAttemptId());
     }
 
     /** Thread-safe. */
@@ -243,6 +242,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     }
 
     private void onNewVersion() {
+        scope.releaseCheckpointedHeaders(versions.getCurrent().journal());
         commands.processQueue();
         if (versions.getCurrent().journal().offset() >= journalRecordsPerEpoch) {
             journalFull.complete(null);

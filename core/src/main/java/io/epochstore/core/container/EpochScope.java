@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.takeover.TakeoverBudget;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
@@ -39,12 +40,13 @@ final class EpochScope {
     private final DamageRegistry damage;
     private final ContainerStore store;
     private final TableStore tableStore;
+    private final TakeoverBudget.Account takeoverAccount;
     private final Takeover takeover;
     private CompletableFuture<?> latestTakeoverStep = CompletableFuture.completedFuture(null);
 
     record Claim(RecoveredState state, ContainerStatus.TakeoverCost cost) {}
 
-    EpochScope(NodeResources node, int containerId) {
+    EpochScope(NodeResources node, int containerId, long loadBytesPerSecond) {
         nodeId = node.nodeId();
         tasks = new TaskScope(node.environment().scheduler());
         environment = node.environment().withScheduler(tasks);
@@ -60,7 +62,8 @@ final class EpochScope {
                 new ContainerStore(objects, node.clusterId(), containerId, Rereader.withBackoff(environment));
         tableStore =
                 new TableStore(store, tasks, node.blockCache(), node.config().table());
-        takeover = new Takeover(takeoverStore, environment);
+        takeoverAccount = node.takeoverBudget().openAccount(loadBytesPerSecond);
+        takeover = new Takeover(takeoverStore, environment, takeoverAccount);
     }
 
     Environment getEnvironment() {
@@ -138,8 +141,14 @@ final class EpochScope {
                 .exceptionally(_ -> null);
     }
 
+    /** Returns to the takeover budget the inherited log headers that {@code journal} has checkpointed. */
+    void releaseCheckpointedHeaders(JournalState journal) {
+        takeoverAccount.releaseHeadersExcept(journal::isLiveLog);
+    }
+
     void cancel() {
         tasks.cancel();
+        takeoverAccount.close();
     }
 
     /** Runs {@code step} after the previous one, because a {@link Takeover} serves one task at a time. */
@@ -149,7 +158,8 @@ final class EpochScope {
             tasks.awaitCompletion(previous);
             return step.get();
         });
-        latestTakeoverStep = result;
+        // The result itself would keep the inherited log headers on the heap for the whole epoch.
+        latestTakeoverStep = result.thenRun(() -> {});
         return result;
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.takeover.TakeoverBudget;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.command.RowCacheBudget;
 import io.epochstore.core.commit.CommitActivity;
@@ -30,5 +31,6 @@ record NodeResources(
         BlockCache blockCache,
         RowCacheBudget rowCacheBudget,
         MemoryBudget tableWriteBudget,
+        TakeoverBudget takeoverBudget,
         DeletionPacer deletionPacer,
         CommitActivity commitActivity) {}

@@ -33,8 +33,8 @@ import java.util.function.Function;
 /** Translates each call of the API into a command, a query or a lifecycle transition. */
 record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope) implements Container {
 
-    SegmentContainer(NodeResources node, int containerId) {
-        this(new ContainerLifecycle(node, containerId), NameScope.ALL);
+    SegmentContainer(NodeResources node, int containerId, long loadBytesPerSecond) {
+        this(new ContainerLifecycle(node, containerId, loadBytesPerSecond), NameScope.ALL);
     }
 
     @Override

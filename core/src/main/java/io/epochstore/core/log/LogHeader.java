@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
  * for a segment.
  */
 public final class LogHeader {
+    // Estimated heap sizes.
+    private static final int FIXED_BYTES = 512;
+    private static final int SEGMENT_INDEX_BYTES = 2 * Long.BYTES + 3 * Integer.BYTES;
+    private static final int CONTROL_OPERATION_BYTES = 96;
+
     private final LogKey key;
     private final String formattedKey;
     private final byte[] body;
@@ -144,6 +149,11 @@ public final class LogHeader {
     public Optional<SegmentOperations> findSegment(long segmentId) {
         int index = Arrays.binarySearch(segmentIds, segmentId);
         return index < 0 ? Optional.empty() : Optional.of(getSegment(index));
+    }
+
+    /** Returns the heap that this header retains, besides the decoded copies of segment names. */
+    public long estimateHeapBytes() {
+        return FIXED_BYTES + (long) body.length + (long) SEGMENT_INDEX_BYTES * segmentIds.length + (long) CONTROL_OPERATION_BYTES * controlOperations.size();
     }
 
     public int getAppendCount() {

@@ -1,5 +1,6 @@
 package io.epochstore.core.log;
 
+import java.util.function.IntConsumer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -20,7 +21,7 @@ import java.util.Optional;
 /** Reads log chunks from the store and verifies every byte that it returns. Thread-safe; all methods block. */
 public final class LogReader {
     /** One GET of this size returns the header of a chunk of about 2,000 appends. A longer header takes a second GET. */
-    private static final int HEADER_READ_BYTES = 64 << 10;
+    public static final int HEADER_READ_BYTES = 64 << 10;
 
     private final ContainerStore store;
 
@@ -30,7 +31,12 @@ public final class LogReader {
 
     /** Reads a slot without its payloads. */
     public Slot<StoredLogHeader> readSlot(LogKey key) {
-        return readSlot(key, HEADER_READ_BYTES);
+        return readSlot(key, _ -> {});
+    }
+
+    /** Like {@link #readSlot(LogKey)}; {@code beforeSecondRead} receives the size of a longer header, and may block. */
+    public Slot<StoredLogHeader> readSlot(LogKey key, IntConsumer beforeSecondRead) {
+        return readSlot(key, HEADER_READ_BYTES, beforeSecondRead);
     }
 
     /** Reads a whole committed chunk, or returns empty if it is absent. The caller closes the result. */
@@ -59,7 +65,7 @@ public final class LogReader {
                 .map(bytes -> bytes.slice(segment.getPosition(offset) - startPosition, length));
     }
 
-    private Slot<StoredLogHeader> readSlot(LogKey key, int readBytes) {
+    private Slot<StoredLogHeader> readSlot(LogKey key, int readBytes, IntConsumer beforeSecondRead) {
         Optional<ObjectContent> response = store.objects().read(key.format(), ByteRange.of(0, readBytes));
         if (response.isEmpty()) {
             return new Slot.Absent<>();
@@ -68,7 +74,8 @@ public final class LogReader {
             byte[] prefix = content.toByteArray();
             int envelopeBytes = Envelope.readLength(key.format(), prefix);
             if (envelopeBytes > readBytes && envelopeBytes <= content.objectSize()) {
-                return readSlot(key, envelopeBytes);
+                beforeSecondRead.accept(envelopeBytes);
+                return readSlot(key, envelopeBytes, beforeSecondRead);
             }
             return LogCodec.decode(store.clusterId(), key, prefix).map(header -> {
                 verifySize(header, content);

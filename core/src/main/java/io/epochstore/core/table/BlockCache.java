@@ -1,5 +1,6 @@
 package io.epochstore.core.table;
 
+import io.epochstore.core.api.MemoryBudget;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.epochstore.core.layout.TableKey;
@@ -17,13 +18,17 @@ import org.jspecify.annotations.Nullable;
 public final class BlockCache {
     private static final int BLOCK_OVERHEAD_BYTES = 160;
 
+    private static final long MIN_LOAD_BUDGET_BYTES = 4 << 20;
+
     /** Identifies a block by its chunk and its number in that chunk. */
     record BlockId(TableKey chunk, int number) {}
 
     private final Cache<TableKey, BlockIndex> indexes;
     private final Cache<BlockId, Block> blocks;
+    private final MemoryBudget loadBudget;
 
     public BlockCache(long capacityBytes) {
+        loadBudget = MemoryBudget.createStandalone(Math.max(MIN_LOAD_BUDGET_BYTES, capacityBytes / 4));
         long indexCapacityBytes = capacityBytes / 4;
         indexes = CacheBuilder.newBuilder()
                 .maximumWeight(indexCapacityBytes)
@@ -33,6 +38,11 @@ public final class BlockCache {
                 .maximumWeight(capacityBytes - indexCapacityBytes)
                 .<BlockId, Block>weigher((_, block) -> BLOCK_OVERHEAD_BYTES + block.getSizeBytes())
                 .build();
+    }
+
+    /** Returns the budget for the bytes that all containers' cache misses are fetching. */
+    MemoryBudget getLoadBudget() {
+        return loadBudget;
     }
 
     @Nullable

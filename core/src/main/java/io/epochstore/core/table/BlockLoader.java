@@ -1,5 +1,6 @@
 package io.epochstore.core.table;
 
+import java.util.Optional;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Envelope;
@@ -23,6 +24,7 @@ final class BlockLoader {
     private static final int SMALL_CHUNK_BLOCKS = 8;
 
     private final ContainerStore store;
+    private final Scheduler scheduler;
     private final BlockCache cache;
     private final long smallChunkBytes;
     private final SingleFlight<TableKey, BlockIndex> indexLoads;
@@ -43,6 +45,7 @@ final class BlockLoader {
 
     BlockLoader(ContainerStore store, Scheduler scheduler, BlockCache cache, TableSettings settings) {
         this.store = store;
+        this.scheduler = scheduler;
         this.cache = cache;
         smallChunkBytes = (long) SMALL_CHUNK_BLOCKS * settings.blockSizeBytes();
         indexLoads = new SingleFlight<>(scheduler, "table-index-load");
@@ -105,8 +108,7 @@ final class BlockLoader {
     /** Only the caller can tell a collected chunk from a lost one, so an absent chunk is not read again here. */
     private <T> T readRange(TableChunkDescriptor chunk, int startOffset, int endOffset, Function<byte[], T> decode) {
         int length = endOffset - startOffset;
-        return store.rereadOnFailure(() -> store.objects()
-                        .readBytes(chunk.key().format(), ByteRange.of(startOffset, length))
+        return store.rereadOnFailure(() -> readWithinBudget(chunk.key(), startOffset, length)
                         .map(bytes -> decode.apply(checkLength(chunk, startOffset, length, bytes))))
                 .orElseThrow(() ->
                         CorruptObjectException.forMissingObject(chunk.key(), "the journal lists this table chunk"));
@@ -119,5 +121,14 @@ final class BlockLoader {
                     "expected %d bytes at offset %d, found %d".formatted(length, startOffset, bytes.length));
         }
         return bytes;
+    }
+
+    private Optional<byte[]> readWithinBudget(TableKey key, int startOffset, int length) {
+        cache.getLoadBudget().acquireBlocking(length, scheduler);
+        try {
+            return store.objects().readBytes(key.format(), ByteRange.of(startOffset, length));
+        } finally {
+            cache.getLoadBudget().release(length);
+        }
     }
 }

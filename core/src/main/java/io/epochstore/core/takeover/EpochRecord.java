@@ -61,12 +61,12 @@ public record EpochRecord(
                 ownerId, attemptId, previousJournalEnd, previousLogEnd, snapshot, journalSealCount, untilMillis);
     }
 
-    /** Reads and verifies the record of {@code epoch} with one GET, or returns empty if it is absent. Blocks. */
+    /** Reads and verifies the record of {@code epoch}, or returns empty if it is absent. Blocks. */
     public static Optional<EpochRecord> read(ContainerStore store, long epoch) {
         var key = new EpochKey(store.containerId(), epoch);
-        return store.objects()
+        return store.rereadOnFailure(() -> store.objects()
                 .readBytes(key.format(), ByteRange.all())
-                .map(bytes -> decode(store.clusterId(), key, bytes));
+                .map(bytes -> decode(store.clusterId(), key, bytes)));
     }
 
     public EpochKey getKey() {
@@ -99,8 +99,8 @@ public record EpochRecord(
      */
     void create(ContainerStore store) {
         if (store.createObject(getKey(), encode(store.clusterId())) == CreateResult.ALREADY_EXISTS) {
-            EpochRecord stored = read(store, snapshot.epoch())
-                    .orElseThrow(() -> CorruptObjectException.forMissingObject(getKey(), "a create found it present"));
+            EpochRecord stored = store.rereadOnFailure(() -> read(store, snapshot.epoch())
+                    .orElseThrow(() -> CorruptObjectException.forMissingObject(getKey(), "a create found it present")));
             if (!stored.equals(this)) {
                 throw new FencedException(getKey(), "the epoch was claimed by " + stored.ownerId);
             }

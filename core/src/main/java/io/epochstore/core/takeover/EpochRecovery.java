@@ -1,5 +1,7 @@
 package io.epochstore.core.takeover;
 
+import java.util.function.BooleanSupplier;
+import java.util.HashMap;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.core.api.TakeoverHint;
@@ -19,11 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Reads, and on request seals, the journal and log of one epoch. One task uses it at a time; all methods block. */
+/**
+ * Reads, and on request seals, the journal and log of one epoch. One task uses it at a time. All methods block until
+ * their subtasks have ended, and may be repeated after a failure.
+ */
 final class EpochRecovery {
     /** The final state of an epoch, and where its journal and log end. */
     record SealedEpoch(RecoveredState state, SealPosition journalSeal, SealPosition logSeal) {}
@@ -33,16 +37,18 @@ final class EpochRecovery {
     private final EpochRecord epochRecord;
     private final SlotScanner<JournalRecord> journal;
     private final SlotScanner<StoredLogHeader> log;
-    /** Concurrent, because the task that fills it outlives a log scan that fails. Never iterated. */
-    private final Map<LogKey, StoredLogHeader> inheritedHeaders = new ConcurrentHashMap<>();
+    private final LogHeaderLoader headerLoader;
+    private final Map<LogKey, SlotRead<StoredLogHeader>> inheritedSlots = new HashMap<>();
+    private boolean sealsObserved;
 
-    EpochRecovery(ContainerStore store, Scheduler scheduler, EpochRecord epochRecord) {
+    EpochRecovery(ContainerStore store, Scheduler scheduler, TakeoverBudget.Account account, EpochRecord epochRecord) {
         this.store = store;
         this.scheduler = scheduler;
         this.epochRecord = epochRecord;
         long epoch = epochRecord.snapshot().epoch();
-        journal = new SlotScanner<>(new SlotSequence.Journal(store, epoch), scheduler, JournalState.FIRST_SLOT);
-        log = new SlotScanner<>(new SlotSequence.Log(store, epoch), scheduler, 0);
+        journal = new SlotScanner<>(new SlotSequence.Journal(store, scheduler, epoch), JournalState.FIRST_SLOT);
+        headerLoader = new LogHeaderLoader(store, scheduler, account);
+        log = new SlotScanner<>(new SlotSequence.Log(headerLoader, epoch), 0);
     }
 
     long getEpoch() {
@@ -85,35 +91,33 @@ final class EpochRecovery {
         }
         JournalState state = replayJournal();
         onJournal.accept(state);
-        CompletableFuture<?> inherited = scheduler.forkAction("inherited-log-scan", () -> readInheritedLog(state));
         log.advanceStart(state.logStart());
-        boolean complete = log.scanBelow(position.logOffset());
-        scheduler.await(inherited);
-        return complete && streamInheritedKeys(state).allMatch(inheritedHeaders::containsKey);
+        return checkBoth(() -> log.scanBelow(position.logOffset()), () -> readInheritedLog(state));
     }
 
-    /** Reads what followed the prefetch in one round, and returns whether both seals are where {@code hint} says. */
-    boolean scanToSeals(TakeoverHint hint) {
+    /** Reads what followed the prefetch in one round. If the seals are where {@code hint} says, {@link #seal} does not search. */
+    void scanToSeals(TakeoverHint hint) {
         TakeoverHint position = restrictHint(hint);
-        CompletableFuture<Boolean> logSealed = scheduler.fork("log-scan", () -> log.scanToSeal(position.logOffset()));
-        boolean journalSealed = journal.scanToSeal(position.journalOffset());
-        return scheduler.await(logSealed) && journalSealed;
+        sealsObserved = checkBoth(() -> journal.scanToSeal(position.journalOffset()), () -> log.scanToSeal(position.logOffset()));
     }
 
-    /**
-     * Seals the journal, then the log.
-     *
-     * @param sealsObserved the result of {@link #scanToSeals}, which makes a search unnecessary
-     */
-    SealedEpoch seal(TakeoverHint hint, boolean sealsObserved) {
+    /** Seals the journal, then the log. */
+    SealedEpoch seal(TakeoverHint hint) {
         CompletableFuture<?> logScan = CompletableFuture.allOf();
         if (!sealsObserved) {
             JournalState unsealedState = scanJournalAndReportedLogEnd(hint);
             // The log scan overlaps the journal seal. It only caches content, so its log start may be stale.
             logScan = scheduler.forkAction("log-scan", () -> scanLog(unsealedState, hint));
         }
+        // If this attempt fails, the next one must read again.
+        sealsObserved = false;
         var sealer = new SlotSealer(store, scheduler);
-        SealPosition journalSeal = sealer.seal(journal);
+        SealPosition journalSeal;
+        try {
+            journalSeal = sealer.seal(journal);
+        } finally {
+            scheduler.awaitCompletion(logScan);
+        }
         scheduler.await(logScan);
 
         // The owner can now mark nothing more, so no slot from this version's log start can be collected.
@@ -127,9 +131,8 @@ final class EpochRecovery {
 
     /** Fails for a bucket that is behind before any seal takes a slot that a complete copy would fill. */
     private JournalState scanJournalAndReportedLogEnd(TakeoverHint hint) {
-        CompletableFuture<?> logEnd = scheduler.forkAction("log-end-read", log::readReportedEnd);
-        JournalState state = scanJournal(hint);
-        scheduler.await(logEnd);
+        runBoth(() -> journal.scan(restrictHint(hint).journalOffset()), log::readReportedEnd);
+        JournalState state = replayJournal();
         log.advanceStart(state.logStart());
         // The owner may also have collected that slot since the journal was read, which a full read distinguishes.
         return log.reachesReportedEnd()
@@ -166,23 +169,30 @@ final class EpochRecovery {
     }
 
     private void scanLog(JournalState state, TakeoverHint hint) {
-        CompletableFuture<?> inherited = scheduler.forkAction("inherited-log-scan", () -> readInheritedLog(state));
         log.advanceStart(state.logStart());
-        log.scan(restrictHint(hint).logOffset());
-        scheduler.await(inherited);
+        runBoth(() -> log.scan(restrictHint(hint).logOffset()), () -> readInheritedLog(state));
     }
 
-    private void readInheritedLog(JournalState state) {
-        List<LogKey> keys = streamInheritedKeys(state)
-                .filter(key -> !inheritedHeaders.containsKey(key))
-                .toList();
-        for (Slot<StoredLogHeader> slot :
-                Parallel.map(scheduler, "slot-read", Probes.MAX_CONCURRENCY, keys, new LogReader(store)::readSlot)) {
-            // The owner may have collected a chunk since this version; buildState requires only those still live.
-            if (slot instanceof Slot.Written<StoredLogHeader> written) {
-                inheritedHeaders.put(written.content().header().key(), written.content());
-            }
+    /** Returns whether all chunks were there. The owner may have collected some since the version {@code state}. */
+    private boolean readInheritedLog(JournalState state) {
+        List<LogKey> keys = streamInheritedKeys(state).filter(key -> !hasInheritedHeader(key)).toList();
+        List<SlotRead<StoredLogHeader>> reads = headerLoader.readSlots(keys);
+        for (int index = 0; index < keys.size(); index++) {
+            inheritedSlots.put(keys.get(index), reads.get(index));
         }
+        return keys.stream().allMatch(this::hasInheritedHeader);
+    }
+
+    private boolean hasInheritedHeader(LogKey key) {
+        return inheritedSlots.get(key) instanceof SlotRead.Verified<StoredLogHeader>(Slot.Written<StoredLogHeader> _);
+    }
+
+    private void runBoth(Runnable first, Runnable second) {
+        Parallel.forEach(scheduler, "slot-scan", 2, List.of(first, second), Runnable::run);
+    }
+
+    private boolean checkBoth(BooleanSupplier first, BooleanSupplier second) {
+        return !Parallel.map(scheduler, "slot-scan", 2, List.of(first, second), BooleanSupplier::getAsBoolean).contains(false);
     }
 
     private RecoveredState buildState(JournalState state) {
@@ -194,12 +204,11 @@ final class EpochRecovery {
     }
 
     private StoredLogHeader requireInheritedHeader(LogKey key) {
-        StoredLogHeader header = inheritedHeaders.get(key);
-        if (header == null) {
-            throw CorruptObjectException.forMissingObject(
-                    key, "the journal of epoch " + getEpoch() + " lists it as live");
+        SlotRead<StoredLogHeader> read = inheritedSlots.get(key);
+        if (read != null && read.getOrThrow() instanceof Slot.Written<StoredLogHeader> written) {
+            return written.content();
         }
-        return header;
+        throw CorruptObjectException.forMissingObject(key, "the journal of epoch " + getEpoch() + " lists it as live");
     }
 
     private static Stream<LogKey> streamInheritedKeys(JournalState state) {

@@ -156,7 +156,8 @@ final class EpochSearch {
         return highestPresent;
     }
 
-    private List<Boolean> probeKeys(List<? extends ChunkKey> keys) {
+    /** Returns whether each of {@code keys} exists. Takes one round. */
+    List<Boolean> probeKeys(List<? extends ChunkKey> keys) {
         return Parallel.map(
                 scheduler,
                 "epoch-probe",

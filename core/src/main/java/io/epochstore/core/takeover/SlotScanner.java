@@ -1,10 +1,9 @@
 package io.epochstore.core.takeover;
 
+import java.util.Map;
 import io.epochstore.core.layout.BucketBehindException;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Slot;
-import io.epochstore.runtime.Parallel;
-import io.epochstore.runtime.Scheduler;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -28,9 +27,9 @@ final class SlotScanner<T> {
     private static final int EXPONENTIAL_PROBES = 10;
 
     private final SlotSequence<T> sequence;
-    private final Scheduler scheduler;
     private final NavigableMap<Long, T> contents = new TreeMap<>();
     private final NavigableSet<Long> seals = new TreeSet<>();
+    private final NavigableMap<Long, CorruptObjectException> corruptions = new TreeMap<>();
     private long startOffset;
 
     /** Some slot's header states that every slot below this offset is committed. */
@@ -39,9 +38,8 @@ final class SlotScanner<T> {
     /** The owner reported, outside the store, that every slot below this offset is committed. */
     private long reportedOffset;
 
-    SlotScanner(SlotSequence<T> sequence, Scheduler scheduler, long startOffset) {
+    SlotScanner(SlotSequence<T> sequence, long startOffset) {
         this.sequence = sequence;
-        this.scheduler = scheduler;
         this.startOffset = startOffset;
     }
 
@@ -127,10 +125,14 @@ final class SlotScanner<T> {
     /**
      * Returns the first slot, from the replay start, that is not known to hold owner content.
      *
-     * @throws CorruptObjectException if a later slot proves that this one was committed
+     * @throws CorruptObjectException if that slot is corrupt, or is known to have been committed
      */
     long getEndOffset() {
         long endOffset = findFirstUnwritten();
+        Map.Entry<Long, CorruptObjectException> corruption = corruptions.ceilingEntry(endOffset);
+        if (corruption != null && corruption.getKey() < endOffset + sequence.getSealCount()) {
+            throw corruption.getValue();
+        }
         if (endOffset < provenOffset) {
             throw CorruptObjectException.forMissingObject(
                     sequence.getKey(endOffset),
@@ -169,21 +171,28 @@ final class SlotScanner<T> {
     }
 
     boolean isOccupied(long offset) {
-        return contents.containsKey(offset) || seals.contains(offset);
+        return contents.containsKey(offset) || seals.contains(offset) || corruptions.containsKey(offset);
     }
 
-    void recordSlots(List<Long> offsets, List<Slot<T>> slots) {
+    void recordSlots(List<Long> offsets, List<SlotRead<T>> reads) {
         for (int index = 0; index < offsets.size(); index++) {
-            switch (slots.get(index)) {
-                case Slot.Absent<T> _ -> {}
-                case Slot.Sealed<T> seal -> {
-                    seals.add(offsets.get(index));
-                    provenOffset = Math.max(provenOffset, seal.committedOffset());
-                }
-                case Slot.Written<T> written -> {
-                    contents.put(offsets.get(index), written.content());
-                    provenOffset = Math.max(provenOffset, written.committedOffset());
-                }
+            switch (reads.get(index)) {
+                case SlotRead.Verified<T>(Slot<T> slot) -> recordSlot(offsets.get(index), slot);
+                case SlotRead.Damaged<T>(CorruptObjectException cause) -> corruptions.put(offsets.get(index), cause);
+            }
+        }
+    }
+
+    private void recordSlot(long offset, Slot<T> slot) {
+        switch (slot) {
+            case Slot.Absent<T> _ -> {}
+            case Slot.Sealed<T> seal -> {
+                seals.add(offset);
+                provenOffset = Math.max(provenOffset, seal.committedOffset());
+            }
+            case Slot.Written<T> written -> {
+                contents.put(offset, written.content());
+                provenOffset = Math.max(provenOffset, written.committedOffset());
             }
         }
     }
@@ -212,6 +221,8 @@ final class SlotScanner<T> {
         long[] offsets = candidates.toArray();
         LongStream.of(offsets).forEach(probed::add);
         readSlots(LongStream.of(offsets));
+        // A corrupt slot may hold content, so it does not bound the search.
+        probed.removeAll(corruptions.keySet());
     }
 
     private void readSlots(LongStream candidates) {
@@ -220,6 +231,6 @@ final class SlotScanner<T> {
                 .filter(offset -> !isOccupied(offset))
                 .boxed()
                 .toList();
-        recordSlots(offsets, Parallel.map(scheduler, "slot-read", Probes.MAX_CONCURRENCY, offsets, sequence::readSlot));
+        recordSlots(offsets, sequence.readSlots(offsets));
     }
 }

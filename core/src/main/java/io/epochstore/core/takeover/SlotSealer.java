@@ -59,19 +59,19 @@ final class SlotSealer {
                 sealOffset, Math.max(sealOffset + sequence.getWindow() - 1, scanner.getHighestSealOffset()));
     }
 
-    private <T> Slot<T> sealOrRead(SlotSequence<T> sequence, long offset, boolean followsContent) {
+    private <T> SlotRead<T> sealOrRead(SlotSequence<T> sequence, long offset, boolean followsContent) {
         SystemChunkKey key = sequence.getKey(offset);
         // If this contender stops before its claim, an end seal lets the next one detect the loss of the last slot.
         byte[] seal = followsContent && sequence.needsLastSlot()
                 ? Envelope.encodeOwnerSeal(store.clusterId(), key)
                 : Envelope.encodeSeal(store.clusterId(), key);
         if (store.createObject(key, seal) == CreateResult.CREATED) {
-            return new Slot.Sealed<>(0);
+            return new SlotRead.Verified<>(new Slot.Sealed<>(0));
         }
-        Slot<T> slot = sequence.readSlot(offset);
-        if (slot instanceof Slot.Absent) {
+        SlotRead<T> read = sequence.readSlots(List.of(offset)).getFirst();
+        if (read instanceof SlotRead.Verified<T>(Slot.Absent<T> _)) {
             throw CorruptObjectException.forMissingObject(key, "a create found it present");
         }
-        return slot;
+        return read;
     }
 }

@@ -1,14 +1,15 @@
 package io.epochstore.core.takeover;
 
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.Parallel;
+import java.util.List;
 import io.epochstore.core.journal.JournalRecord;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
-import io.epochstore.core.layout.Slot;
 import io.epochstore.core.layout.SystemChunkKey;
-import io.epochstore.core.log.LogReader;
 import io.epochstore.core.log.StoredLogHeader;
 import java.util.stream.LongStream;
 
@@ -16,8 +17,8 @@ import java.util.stream.LongStream;
 sealed interface SlotSequence<T> {
     SystemChunkKey getKey(long offset);
 
-    /** Reads and verifies a slot. Blocks. */
-    Slot<T> readSlot(long offset);
+    /** Reads and verifies slots in one round. Blocks. */
+    List<SlotRead<T>> readSlots(List<Long> offsets);
 
     /** Returns how many slots, from the lowest uncommitted one, the owner may be writing. */
     int getWindow();
@@ -41,15 +42,15 @@ sealed interface SlotSequence<T> {
     long getReplayStart(long highestWritten);
 
     /** A journal: serial, and replayed from its last snapshot. */
-    record Journal(ContainerStore store, long epoch) implements SlotSequence<JournalRecord> {
+    record Journal(ContainerStore store, Scheduler scheduler, long epoch) implements SlotSequence<JournalRecord> {
         @Override
         public JournalKey getKey(long offset) {
             return new JournalKey(store.containerId(), epoch, offset);
         }
 
         @Override
-        public Slot<JournalRecord> readSlot(long offset) {
-            return JournalRecord.readSlot(store, getKey(offset));
+        public List<SlotRead<JournalRecord>> readSlots(List<Long> offsets) {
+            return Parallel.map(scheduler, "slot-read", Probes.MAX_CONCURRENCY, offsets, offset -> SlotRead.readFrom(store, () -> JournalRecord.readSlot(store, getKey(offset))));
         }
 
         @Override
@@ -90,15 +91,15 @@ sealed interface SlotSequence<T> {
     }
 
     /** A log: pipelined, and replayed from the log start that the journal gives. */
-    record Log(ContainerStore store, long epoch) implements SlotSequence<StoredLogHeader> {
+    record Log(LogHeaderLoader loader, long epoch) implements SlotSequence<StoredLogHeader> {
         @Override
         public LogKey getKey(long offset) {
-            return new LogKey(store.containerId(), epoch, offset);
+            return new LogKey(loader.store().containerId(), epoch, offset);
         }
 
         @Override
-        public Slot<StoredLogHeader> readSlot(long offset) {
-            return new LogReader(store).readSlot(getKey(offset));
+        public List<SlotRead<StoredLogHeader>> readSlots(List<Long> offsets) {
+            return loader.readSlots(offsets.stream().map(this::getKey).toList());
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.epochstore.core.takeover;
 
+import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.TakeoverHint;
@@ -43,17 +44,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Takeover {
     private static final int MAX_READ_ONLY_ATTEMPTS = 32;
+    private static final List<Duration> END_REREAD_DELAYS = LongStream.of(0, 50, 100, 200, 400).mapToObj(Duration::ofMillis).toList();
 
     private final ContainerStore store;
     private final Environment environment;
     private final Scheduler scheduler;
+    private final TakeoverBudget.Account account;
     private final EpochSearch epochs;
     private @Nullable EpochRecovery prefetched;
     private @Nullable UUID confirmedAttemptId;
     private Duration sealDuration = Duration.ZERO;
     private Duration claimDuration = Duration.ZERO;
 
+    /** Creates a takeover that no budget limits, for a tool. */
     public Takeover(ContainerStore store, Environment environment) {
+        this(store, environment, new TakeoverBudget(Long.MAX_VALUE).openAccount(0));
+    }
+
+    /** Creates a takeover that waits for {@code account}. The headers that it returns stay charged to that account. */
+    public Takeover(ContainerStore store, Environment environment, TakeoverBudget.Account account) {
+        this.account = account;
         this.store = store;
         this.environment = environment;
         this.scheduler = environment.scheduler();
@@ -91,7 +101,7 @@ public final class Takeover {
      * @throws IncompatibleStoreException if the latest epoch has an unsupported format version; nothing is sealed then
      */
     public RecoveredState claim(String ownerId, TakeoverHint hint) {
-        return claimAfter(sealLatestEpoch(hint), ownerId, Duration.ZERO);
+        return account.runAdmitted(scheduler, () -> claimAfter(sealLatestEpoch(hint), ownerId, Duration.ZERO));
     }
 
     /**
@@ -99,7 +109,7 @@ public final class Takeover {
      * {@link #claimRebuilt} fails with a {@link CorruptObjectException}. Safety does not depend on that.
      */
     public RecoveredState claimReserved(String ownerId, Duration duration) {
-        return claimAfter(sealLatestEpoch(TakeoverHint.NONE), ownerId, duration);
+        return account.runAdmitted(scheduler, () -> claimAfter(sealLatestEpoch(TakeoverHint.NONE), ownerId, duration));
     }
 
     /**
@@ -119,14 +129,14 @@ public final class Takeover {
         if (recovery != null && hint.epoch() <= recovery.getEpoch()) {
             verifyEvidence(recovery, hint);
             CompletableFuture<Boolean> latest =
-                    scheduler.fork("epoch-confirm", () -> epochs.isLatest(recovery.getEpoch()));
-            boolean sealsObserved = recovery.scanToSeals(hint);
+                    scheduler.fork("epoch-confirm", () -> store.rereadOnFailure(() -> epochs.isLatest(recovery.getEpoch())));
+            recovery.scanToSeals(hint);
             if (scheduler.await(latest)) {
-                return sealEpoch(recovery, hint, sealsObserved);
+                return sealEpoch(recovery, hint);
             }
         }
         return openLatestEpoch(hint)
-                .map(latest -> sealEpoch(latest, hint, false))
+                .map(latest -> sealEpoch(latest, hint))
                 .orElse(null);
     }
 
@@ -140,17 +150,21 @@ public final class Takeover {
      * @param onJournal receives a recent journal version as soon as one is known, and must not block
      */
     public void prefetch(TakeoverHint position, Consumer<JournalState> onJournal) {
+        Optional<RecoveredState> recovered = account.runAdmitted(
+                scheduler, () -> tryPrefetchBelow(position, onJournal) ? Optional.empty() : readCommitted(position));
+        recovered.ifPresent(state -> onJournal.accept(state.journal()));
+    }
+
+    private boolean tryPrefetchBelow(TakeoverHint position, Consumer<JournalState> onJournal) {
         if (prefetched == null || prefetched.getEpoch() != position.epoch()) {
-            prefetched = epochs.readHinted(position)
-                    .map(epochRecord -> new EpochRecovery(store, scheduler, epochRecord))
+            prefetched = store.rereadOnFailure(() -> epochs.readHinted(position))
+                    .map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord))
                     .orElse(null);
         }
         if (prefetched != null) {
             verifyEvidence(prefetched, position);
         }
-        if (prefetched == null || !prefetched.tryReadBelow(position, onJournal)) {
-            recoverReadOnly(position).ifPresent(state -> onJournal.accept(state.journal()));
-        }
+        return prefetched != null && prefetched.tryReadBelow(position, onJournal);
     }
 
     /**
@@ -163,6 +177,35 @@ public final class Takeover {
      * @throws CorruptObjectException if a needed object is damaged or lost
      */
     public Optional<RecoveredState> recoverReadOnly(TakeoverHint hint) {
+        return account.runAdmitted(scheduler, () -> readCommitted(hint));
+    }
+
+    /**
+     * Like {@link #recoverReadOnly}, and reads again for most of a second. Without seals, only 404s show where the
+     * epochs, the journal and the log end, and a single one may be wrong.
+     */
+    public Optional<RecoveredState> recoverReadOnlyWithRereads(TakeoverHint hint) {
+        Optional<RecoveredState> state = recoverReadOnly(hint);
+        for (Duration delay : END_REREAD_DELAYS) {
+            scheduler.sleep(delay);
+            if (state.map(this::hasObjectAtEnd).orElseGet(() -> store.isSuperseded(0))) {
+                state = recoverReadOnly(hint);
+            }
+        }
+        return state;
+    }
+
+    private boolean hasObjectAtEnd(RecoveredState state) {
+        JournalState journal = state.journal();
+        long logEnd = journal.logStart() + state.getLogHeaders().stream().filter(header -> header.key().epoch() == journal.epoch()).count();
+        return epochs.probeKeys(List.of(
+                        new EpochKey(store.containerId(), journal.epoch() + 1),
+                        new JournalKey(store.containerId(), journal.epoch(), journal.offset() + 1),
+                        new LogKey(store.containerId(), journal.epoch(), logEnd)))
+                .contains(true);
+    }
+
+    private Optional<RecoveredState> readCommitted(TakeoverHint hint) {
         EpochRecovery recovery = prefetched;
         if (recovery == null || hint.epoch() > recovery.getEpoch()) {
             recovery = openLatestEpoch(hint).orElse(null);
@@ -170,15 +213,11 @@ public final class Takeover {
             verifyEvidence(recovery, hint);
         }
         for (int attempt = 1; recovery != null; attempt++) {
-            Optional<RecoveredState> state = Optional.empty();
-            try {
-                state = recovery.tryReadCommitted(hint);
-            } catch (CorruptObjectException exception) {
-                throwUnlessSuperseded(recovery, exception);
-            }
+            Optional<RecoveredState> state = tryReadCommitted(recovery, hint);
             boolean superseded = store.isSuperseded(recovery.getEpoch());
             if (state.isPresent() && !superseded) {
                 prefetched = recovery;
+                account.releaseHeadersExcept(state.get().journal()::isLiveLog);
                 return state;
             }
             if (attempt == MAX_READ_ONLY_ATTEMPTS) {
@@ -211,7 +250,7 @@ public final class Takeover {
 
     private Optional<EpochRecovery> openLatestEpoch(TakeoverHint hint) {
         Optional<EpochRecovery> latest =
-                epochs.findLatest(hint).map(epochRecord -> new EpochRecovery(store, scheduler, epochRecord));
+                store.rereadOnFailure(() -> epochs.findLatest(hint)).map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord));
         latest.ifPresent(recovery -> recovery.tryApplyEvidence(hint));
         return latest;
     }
@@ -219,11 +258,11 @@ public final class Takeover {
     /** Checks {@code hint} for a {@code recovery} that was opened with an earlier one. */
     private void verifyEvidence(EpochRecovery recovery, TakeoverHint hint) {
         if (hint.isEvidence() && !recovery.tryApplyEvidence(hint)) {
-            var _ = epochs.readHinted(hint);
+            var _ = store.rereadOnFailure(() -> epochs.readHinted(hint));
         }
     }
 
-    private SealedEpoch sealEpoch(EpochRecovery recovery, TakeoverHint hint, boolean sealsObserved) {
+    private SealedEpoch sealEpoch(EpochRecovery recovery, TakeoverHint hint) {
         EpochRecord latest = recovery.getEpochRecord();
         if (latest.reservedUntilMillis() != 0
                 && store.getTimeMillis(environment.clock()) < latest.reservedUntilMillis()) {
@@ -231,17 +270,32 @@ public final class Takeover {
                     latest.getKey(),
                     "a repair reserves the container until " + Instant.ofEpochMilli(latest.reservedUntilMillis()));
         }
+        long startNanos = environment.clock().nanoTime();
+        SealedEpoch sealedEpoch = store.rereadOnFailure(() -> sealUnlessSuperseded(recovery, hint));
+        sealDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
+        return sealedEpoch;
+    }
+
+    private SealedEpoch sealUnlessSuperseded(EpochRecovery recovery, TakeoverHint hint) {
         try {
-            long startNanos = environment.clock().nanoTime();
-            SealedEpoch sealedEpoch = recovery.seal(hint, sealsObserved);
-            sealDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
-            return sealedEpoch;
+            return recovery.seal(hint);
         } catch (CorruptObjectException exception) {
             throwUnlessSuperseded(recovery, exception);
             throw new FencedException(
                     new EpochKey(store.containerId(), recovery.getEpoch() + 1),
                     "another contender claimed the epoch and collected " + exception.getKey());
         }
+    }
+
+    private Optional<RecoveredState> tryReadCommitted(EpochRecovery recovery, TakeoverHint hint) {
+        return store.rereadOnFailure(() -> {
+            try {
+                return recovery.tryReadCommitted(hint);
+            } catch (CorruptObjectException exception) {
+                throwUnlessSuperseded(recovery, exception);
+                return Optional.empty();
+            }
+        });
     }
 
     /** A later epoch collects its predecessor's objects, so an absence proves a loss only in the latest epoch. */
@@ -269,6 +323,7 @@ public final class Takeover {
                 previous.logSeal().offset(),
                 snapshot);
         createRecord(epochRecord.withReservation(reservedUntilMillis));
+        account.releaseHeadersExcept(snapshot::isLiveLog);
         return new RecoveredState(snapshot, state.liveLog(), state.logStart());
     }
 

@@ -231,7 +231,7 @@ final class ContainerSupervisor {
 
     private synchronized Container createInstance() {
         var created = new Tenure(
-                context.factory().createContainer(containerId),
+                context.factory().createContainer(containerId, roles.getEntry().getLoadBytesPerSecond()),
                 getRestoreCount(),
                 roles.getEntry().getLoadBytesPerSecond(),
                 context.clock());
