@@ -80,7 +80,8 @@ public final class ContainerOptions {
                         compactionBytes,
                         blockCacheBytes,
                         heapBytes / 8,
-                        heapBytes / 5, heapBytes / 8))
+                        heapBytes / 5,
+                        heapBytes / 8))
                 .withCommit(CommitSettings.DEFAULT.withPolicy(
                         commitInterval == null ? CommitPolicy.ADAPTIVE : CommitPolicy.ofFixedInterval(commitInterval)));
     }

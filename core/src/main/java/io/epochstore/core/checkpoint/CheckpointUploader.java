@@ -77,7 +77,10 @@ final class CheckpointUploader {
         for (SegmentRun run : chunk.runs()) {
             fragmentedBytes += isFragmented(run) ? run.getLength() : 0;
         }
-        int copyBytes = fragmentedBytes > 0 && recoveryBudget.tryAcquire(fragmentedBytes, 0) ? fragmentedBytes : 0;
+        // Inherited logs can fill the budget, and the slices of tiny sections take far more heap than their copy.
+        long overdraftBytes = recoveryBudget.getCapacityBytes() / 4;
+        int copyBytes =
+                fragmentedBytes > 0 && recoveryBudget.tryAcquire(fragmentedBytes, overdraftBytes) ? fragmentedBytes : 0;
         ByteBuf copies = Unpooled.EMPTY_BUFFER;
         try (var builder = new ChunkBuilder(context.store(), chunk.key(), context.allocator())) {
             copies = context.allocator().buffer(copyBytes, copyBytes);

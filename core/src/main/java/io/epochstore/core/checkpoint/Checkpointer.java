@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 
 /**
  * Decides when to checkpoint, and passes checkpoints to the publisher in log order. Confined to the epoch's executor.
@@ -162,16 +163,17 @@ public final class Checkpointer implements AutoCloseable {
 
     private List<LiveChunk> takePrefix() {
         List<LiveChunk> prefix = new ArrayList<>();
-        int maxBytes = unstarted.getFirst().getHeader().key().epoch() < context.epoch()
-                ? Math.min(settings.logBytes(), MAX_INHERITED_BYTES)
-                : settings.logBytes();
-        long sizeBytes = 0;
+        boolean inherited = unstarted.getFirst().getHeader().key().epoch() < context.epoch();
+        ToLongFunction<LiveChunk> getWeight = inherited
+                ? LogContents::computeRecoveryCharge
+                : chunk -> chunk.getHeader().sizeBytes();
+        int maxBytes = inherited ? Math.min(settings.logBytes(), MAX_INHERITED_BYTES) : settings.logBytes();
+        long weightBytes = 0;
         do {
             prefix.add(unstarted.removeFirst());
-            sizeBytes += prefix.getLast().getHeader().sizeBytes();
-        } while (!unstarted.isEmpty()
-                && sizeBytes + unstarted.getFirst().getHeader().sizeBytes() <= maxBytes);
-        unstartedBytes -= sizeBytes;
+            weightBytes += getWeight.applyAsLong(prefix.getLast());
+        } while (!unstarted.isEmpty() && weightBytes + getWeight.applyAsLong(unstarted.getFirst()) <= maxBytes);
+        unstartedBytes -= LiveChunk.sumSizeBytes(prefix);
         bufferedBytes.accumulateAndGet(
                 unstarted.stream().mapToLong(LiveChunk::getChargedBytes).sum(), Math::min);
         return prefix;

@@ -29,6 +29,9 @@ import java.util.stream.Stream;
 final class LogContents implements AutoCloseable {
     private static final int MAX_CONCURRENT_READS = 32;
 
+    /** About four times the heap that a checkpoint needs for a section, because the budget is sized for direct memory. */
+    private static final int SECTION_CHARGE_BYTES = 512;
+
     private final EpochContext context;
     private final MemoryBudget recoveryBudget;
     private final Map<LogKey, LogChunk> chunks = new ConcurrentHashMap<>();
@@ -40,6 +43,12 @@ final class LogContents implements AutoCloseable {
         this.recoveryBudget = recoveryBudget;
     }
 
+    /** Returns what the checkpoint of the inherited {@code chunk} takes from the recovery budget. */
+    static long computeRecoveryCharge(LiveChunk chunk) {
+        return chunk.getHeader().sizeBytes()
+                + (long) SECTION_CHARGE_BYTES * chunk.getHeader().segments().size();
+    }
+
     /** Retains the chunks of {@code log} that are in memory, and reads the others within the recovery budget. Blocks. */
     void loadChunks(List<LiveChunk> log) {
         List<LiveChunk> inherited = new ArrayList<>();
@@ -47,8 +56,10 @@ final class LogContents implements AutoCloseable {
         if (inherited.isEmpty()) {
             return;
         }
-        recoveryBudget.acquireBlocking(LiveChunk.sumSizeBytes(inherited), context.getScheduler());
-        chargedBytes = LiveChunk.sumSizeBytes(inherited);
+        long chargeBytes =
+                inherited.stream().mapToLong(LogContents::computeRecoveryCharge).sum();
+        recoveryBudget.acquireBlocking(chargeBytes, context.getScheduler());
+        chargedBytes = chargeBytes;
 
         Parallel.forEach(
                 context.uncancellableScheduler(),

@@ -35,6 +35,9 @@ public final class GroupCommit implements LogWriter.Listener {
     /** Bounds the part of a log chunk that is not charged to its operations. */
     private static final int CHUNK_OVERHEAD_BYTES = 256;
 
+    /** A successor holds all headers at once, and owners whose checkpoints fail would each add a budget's worth. */
+    private static final long MAX_HEADER_HEAP_BYTES = 128 << 20;
+
     private final EpochContext context;
     private final CommitClock commitClock;
     private final CommitSettings settings;
@@ -213,7 +216,9 @@ public final class GroupCommit implements LogWriter.Listener {
         for (Group group : inFlight) {
             sizeBytes += group.chargedBytes + CHUNK_OVERHEAD_BYTES;
         }
-        return chunkCount >= settings.maxLiveLogChunks() || (chunkCount > 0 && sizeBytes > settings.maxLiveLogBytes());
+        return chunkCount >= settings.maxLiveLogChunks()
+                || state.getHeaderHeapBytes() >= MAX_HEADER_HEAP_BYTES
+                || (chunkCount > 0 && sizeBytes > settings.maxLiveLogBytes());
     }
 
     private void writeOpenChunk(long commitTimeMillis) {

@@ -1,7 +1,5 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.api.TakeoverUsage;
-import io.epochstore.core.takeover.TakeoverBudget;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.api.Container;
@@ -10,6 +8,7 @@ import io.epochstore.core.api.EpochClaim;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.MemoryPool.Priority;
+import io.epochstore.core.api.TakeoverUsage;
 import io.epochstore.core.command.RowCacheBudget;
 import io.epochstore.core.commit.CommitActivity;
 import io.epochstore.core.gc.DeletionPacer;
@@ -19,6 +18,7 @@ import io.epochstore.core.read.ReadAheadThrottle;
 import io.epochstore.core.read.ReadResources;
 import io.epochstore.core.table.BlockCache;
 import io.epochstore.core.takeover.EpochRecord;
+import io.epochstore.core.takeover.TakeoverBudget;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBufAllocator;
@@ -69,7 +69,7 @@ public final class ContainerRuntime implements ContainerFactory {
                 new BlockCache(memory.blockCacheBytes()),
                 new RowCacheBudget(memory.rowCacheBytes()),
                 MemoryBudget.createStandalone(memory.tableWriteBytes()),
- new TakeoverBudget(memory.takeoverBytes()),
+                new TakeoverBudget(memory.takeoverBytes()),
                 new DeletionPacer(environment.clock()),
                 new CommitActivity(environment.clock()));
     }

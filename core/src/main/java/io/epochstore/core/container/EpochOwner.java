@@ -168,7 +168,10 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     /** Returns the first journal and log slots that are not known to be committed. Thread-safe. */
     TakeoverHint getPosition() {
         return new TakeoverHint(
-                context.epoch(), versions.getCurrent().journal().offset() + 1, log.getCommittedOffset(), scope.getAttemptId());
+                context.epoch(),
+                versions.getCurrent().journal().offset() + 1,
+                log.getCommittedOffset(),
+                scope.getAttemptId());
     }
 
     /** Thread-safe. */

@@ -1,6 +1,5 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.takeover.TakeoverBudget;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
@@ -14,6 +13,7 @@ import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.table.TableStore;
 import io.epochstore.core.takeover.RecoveredState;
 import io.epochstore.core.takeover.Takeover;
+import io.epochstore.core.takeover.TakeoverBudget;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.RetryingObjectStore;
 import io.epochstore.runtime.Environment;

@@ -22,15 +22,32 @@ public record MemorySettings(
         long blockCacheBytes,
         long rowCacheBytes,
         long tableWriteBytes,
- long takeoverBytes) {
+        long takeoverBytes) {
     private static final long DEFAULT_TAKEOVER_BYTES = 64 << 20;
 
     public static final MemorySettings DEFAULT =
             new MemorySettings(1152 << 20, 864 << 20, 128 << 20, 224 << 20, 192 << 20, 128 << 20, 64 << 20, 96 << 20);
 
     /** Creates settings with the default {@code takeoverBytes}. */
-    public MemorySettings(long poolBytes, long appendBytes, long recoveryBytes, long readBytes, long compactionBytes, long blockCacheBytes, long rowCacheBytes, long tableWriteBytes) {
-        this(poolBytes, appendBytes, recoveryBytes, readBytes, compactionBytes, blockCacheBytes, rowCacheBytes, tableWriteBytes, DEFAULT_TAKEOVER_BYTES);
+    public MemorySettings(
+            long poolBytes,
+            long appendBytes,
+            long recoveryBytes,
+            long readBytes,
+            long compactionBytes,
+            long blockCacheBytes,
+            long rowCacheBytes,
+            long tableWriteBytes) {
+        this(
+                poolBytes,
+                appendBytes,
+                recoveryBytes,
+                readBytes,
+                compactionBytes,
+                blockCacheBytes,
+                rowCacheBytes,
+                tableWriteBytes,
+                DEFAULT_TAKEOVER_BYTES);
     }
 
     public MemorySettings withAppendBytes(long newAppendBytes) {
@@ -42,6 +59,7 @@ public record MemorySettings(
                 compactionBytes,
                 blockCacheBytes,
                 rowCacheBytes,
-                tableWriteBytes, takeoverBytes);
+                tableWriteBytes,
+                takeoverBytes);
     }
 }

@@ -153,7 +153,10 @@ public final class LogHeader {
 
     /** Returns the heap that this header retains, besides the decoded copies of segment names. */
     public long estimateHeapBytes() {
-        return FIXED_BYTES + (long) body.length + (long) SEGMENT_INDEX_BYTES * segmentIds.length + (long) CONTROL_OPERATION_BYTES * controlOperations.size();
+        return FIXED_BYTES
+                + (long) body.length
+                + (long) SEGMENT_INDEX_BYTES * segmentIds.length
+                + (long) CONTROL_OPERATION_BYTES * controlOperations.size();
     }
 
     public int getAppendCount() {

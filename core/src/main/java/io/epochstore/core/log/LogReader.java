@@ -1,6 +1,5 @@
 package io.epochstore.core.log;
 
-import java.util.function.IntConsumer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -17,6 +16,7 @@ import io.epochstore.objectstore.ObjectContent;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 
 /** Reads log chunks from the store and verifies every byte that it returns. Thread-safe; all methods block. */
 public final class LogReader {

@@ -20,6 +20,7 @@ public final class CommittedState implements AutoCloseable {
     private final MemoryAccount account;
     private volatile Snapshot snapshot;
     private long logBytes;
+    private long headerHeapBytes;
 
     public CommittedState(
             EpochContext context, MemoryAccount account, MetadataView tables, List<StoredLogHeader> inheritedLog) {
@@ -28,6 +29,7 @@ public final class CommittedState implements AutoCloseable {
         this.snapshot =
                 new Snapshot(tables, inheritedLog.stream().map(LiveChunk::new).toList());
         logBytes = LiveChunk.sumSizeBytes(snapshot.log());
+        headerHeapBytes = sumHeaderHeapBytes(snapshot.log());
     }
 
     public Snapshot getSnapshot() {
@@ -44,10 +46,22 @@ public final class CommittedState implements AutoCloseable {
         return logBytes;
     }
 
+    /** Returns the heap that the headers of the snapshot's log retain. Call it on the epoch's executor. */
+    public long getHeaderHeapBytes() {
+        return headerHeapBytes;
+    }
+
+    private static long sumHeaderHeapBytes(List<LiveChunk> chunks) {
+        return chunks.stream()
+                .mapToLong(chunk -> chunk.getHeader().estimateHeapBytes())
+                .sum();
+    }
+
     public void appendChunk(LiveChunk chunk) {
         List<LiveChunk> log = new ArrayList<>(snapshot.log());
         log.add(chunk);
         logBytes += chunk.getHeader().sizeBytes();
+        headerHeapBytes += chunk.getHeader().estimateHeapBytes();
         snapshot = new Snapshot(snapshot.tables(), log);
     }
 
@@ -64,6 +78,7 @@ public final class CommittedState implements AutoCloseable {
                 .toList();
         snapshot = new Snapshot(tables, log.subList(covered.size(), log.size()));
         logBytes -= LiveChunk.sumSizeBytes(covered);
+        headerHeapBytes -= sumHeaderHeapBytes(covered);
         covered.forEach(chunk -> chunk.release(account));
     }
 

@@ -1,8 +1,8 @@
 package io.epochstore.core.table;
 
-import io.epochstore.core.api.MemoryBudget;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.layout.TableKey;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,6 +1,5 @@
 package io.epochstore.core.table;
 
-import java.util.Optional;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Envelope;
@@ -10,6 +9,7 @@ import io.epochstore.objectstore.ByteRange;
 import io.epochstore.runtime.Scheduler;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 

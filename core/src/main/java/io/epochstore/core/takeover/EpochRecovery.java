@@ -1,7 +1,5 @@
 package io.epochstore.core.takeover;
 
-import java.util.function.BooleanSupplier;
-import java.util.HashMap;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.core.api.TakeoverHint;
@@ -13,14 +11,15 @@ import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.Slot;
-import io.epochstore.core.log.LogReader;
 import io.epochstore.core.log.StoredLogHeader;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -98,7 +97,8 @@ final class EpochRecovery {
     /** Reads what followed the prefetch in one round. If the seals are where {@code hint} says, {@link #seal} does not search. */
     void scanToSeals(TakeoverHint hint) {
         TakeoverHint position = restrictHint(hint);
-        sealsObserved = checkBoth(() -> journal.scanToSeal(position.journalOffset()), () -> log.scanToSeal(position.logOffset()));
+        sealsObserved = checkBoth(
+                () -> journal.scanToSeal(position.journalOffset()), () -> log.scanToSeal(position.logOffset()));
     }
 
     /** Seals the journal, then the log. */
@@ -175,7 +175,9 @@ final class EpochRecovery {
 
     /** Returns whether all chunks were there. The owner may have collected some since the version {@code state}. */
     private boolean readInheritedLog(JournalState state) {
-        List<LogKey> keys = streamInheritedKeys(state).filter(key -> !hasInheritedHeader(key)).toList();
+        List<LogKey> keys = streamInheritedKeys(state)
+                .filter(key -> !hasInheritedHeader(key))
+                .toList();
         List<SlotRead<StoredLogHeader>> reads = headerLoader.readSlots(keys);
         for (int index = 0; index < keys.size(); index++) {
             inheritedSlots.put(keys.get(index), reads.get(index));
@@ -192,7 +194,8 @@ final class EpochRecovery {
     }
 
     private boolean checkBoth(BooleanSupplier first, BooleanSupplier second) {
-        return !Parallel.map(scheduler, "slot-scan", 2, List.of(first, second), BooleanSupplier::getAsBoolean).contains(false);
+        return !Parallel.map(scheduler, "slot-scan", 2, List.of(first, second), BooleanSupplier::getAsBoolean)
+                .contains(false);
     }
 
     private RecoveredState buildState(JournalState state) {

@@ -1,11 +1,11 @@
 package io.epochstore.core.takeover;
 
-import java.util.Map;
 import io.epochstore.core.layout.BucketBehindException;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Slot;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;

@@ -1,8 +1,5 @@
 package io.epochstore.core.takeover;
 
-import io.epochstore.runtime.Scheduler;
-import io.epochstore.runtime.Parallel;
-import java.util.List;
 import io.epochstore.core.journal.JournalRecord;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.ContainerStore;
@@ -11,6 +8,9 @@ import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.SystemChunkKey;
 import io.epochstore.core.log.StoredLogHeader;
+import io.epochstore.runtime.Parallel;
+import io.epochstore.runtime.Scheduler;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /** What differs between an epoch's journal and its log, for the code that scans and seals both. */
@@ -50,7 +50,12 @@ sealed interface SlotSequence<T> {
 
         @Override
         public List<SlotRead<JournalRecord>> readSlots(List<Long> offsets) {
-            return Parallel.map(scheduler, "slot-read", Probes.MAX_CONCURRENCY, offsets, offset -> SlotRead.readFrom(store, () -> JournalRecord.readSlot(store, getKey(offset))));
+            return Parallel.map(
+                    scheduler,
+                    "slot-read",
+                    Probes.MAX_CONCURRENCY,
+                    offsets,
+                    offset -> SlotRead.readFrom(store, () -> JournalRecord.readSlot(store, getKey(offset))));
         }
 
         @Override

@@ -1,6 +1,5 @@
 package io.epochstore.core.takeover;
 
-import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.TakeoverHint;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Takeover {
     private static final int MAX_READ_ONLY_ATTEMPTS = 32;
-    private static final List<Duration> END_REREAD_DELAYS = LongStream.of(0, 50, 100, 200, 400).mapToObj(Duration::ofMillis).toList();
+    private static final List<Duration> END_REREAD_DELAYS =
+            LongStream.of(0, 50, 100, 200, 400).mapToObj(Duration::ofMillis).toList();
 
     private final ContainerStore store;
     private final Environment environment;
@@ -128,16 +129,14 @@ public final class Takeover {
         prefetched = null;
         if (recovery != null && hint.epoch() <= recovery.getEpoch()) {
             verifyEvidence(recovery, hint);
-            CompletableFuture<Boolean> latest =
-                    scheduler.fork("epoch-confirm", () -> store.rereadOnFailure(() -> epochs.isLatest(recovery.getEpoch())));
+            CompletableFuture<Boolean> latest = scheduler.fork(
+                    "epoch-confirm", () -> store.rereadOnFailure(() -> epochs.isLatest(recovery.getEpoch())));
             recovery.scanToSeals(hint);
             if (scheduler.await(latest)) {
                 return sealEpoch(recovery, hint);
             }
         }
-        return openLatestEpoch(hint)
-                .map(latest -> sealEpoch(latest, hint))
-                .orElse(null);
+        return openLatestEpoch(hint).map(latest -> sealEpoch(latest, hint)).orElse(null);
     }
 
     /**
@@ -197,7 +196,10 @@ public final class Takeover {
 
     private boolean hasObjectAtEnd(RecoveredState state) {
         JournalState journal = state.journal();
-        long logEnd = journal.logStart() + state.getLogHeaders().stream().filter(header -> header.key().epoch() == journal.epoch()).count();
+        long logEnd = journal.logStart()
+                + state.getLogHeaders().stream()
+                        .filter(header -> header.key().epoch() == journal.epoch())
+                        .count();
         return epochs.probeKeys(List.of(
                         new EpochKey(store.containerId(), journal.epoch() + 1),
                         new JournalKey(store.containerId(), journal.epoch(), journal.offset() + 1),
@@ -249,8 +251,8 @@ public final class Takeover {
     }
 
     private Optional<EpochRecovery> openLatestEpoch(TakeoverHint hint) {
-        Optional<EpochRecovery> latest =
-                store.rereadOnFailure(() -> epochs.findLatest(hint)).map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord));
+        Optional<EpochRecovery> latest = store.rereadOnFailure(() -> epochs.findLatest(hint))
+                .map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord));
         latest.ifPresent(recovery -> recovery.tryApplyEvidence(hint));
         return latest;
     }

@@ -1,8 +1,8 @@
 package io.epochstore.core.takeover;
 
-import io.epochstore.core.api.TakeoverUsage;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.core.api.TakeoverUsage;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.runtime.Scheduler;
 import java.util.ArrayDeque;
@@ -42,11 +42,13 @@ public final class TakeoverBudget {
     private final long maxRunningCount;
 
     // Guarded by this, like the state of all accounts.
-    private final NavigableSet<Account> running = new TreeSet<>(Comparator.comparingLong(account -> account.admissionIndex));
+    private final NavigableSet<Account> running =
+            new TreeSet<>(Comparator.comparingLong(account -> account.admissionIndex));
     /** A claim that follows a prefetch comes first, because the old owner has already stopped. */
-    private final NavigableSet<Account> queued = new TreeSet<>(Comparator.<Account>comparingLong(account -> account.admissionIndex)
-            .thenComparing(account -> account.loadBytesPerSecond, Comparator.reverseOrder())
-            .thenComparingLong(account -> account.creationIndex));
+    private final NavigableSet<Account> queued =
+            new TreeSet<>(Comparator.<Account>comparingLong(account -> account.admissionIndex)
+                    .thenComparing(account -> account.loadBytesPerSecond, Comparator.reverseOrder())
+                    .thenComparingLong(account -> account.creationIndex));
 
     private @Nullable Account overdrawn;
     private long usedBytes;

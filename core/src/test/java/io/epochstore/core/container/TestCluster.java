@@ -333,6 +333,8 @@ final class TestCluster {
         }
         allocator.assertNoLeaks();
         nodes.values()
+                .forEach(node -> assertThat(node.getTakeoverUsage().usedBytes()).isZero());
+        nodes.values()
                 .forEach(node ->
                         assertThat(node.getAppendBudget().getUsedBytes()).isZero());
     }

@@ -13,6 +13,7 @@ import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.FencedException;
 import io.epochstore.core.layout.Format;
+import io.epochstore.core.layout.Rereader;
 import io.epochstore.core.layout.TableChunkDescriptor;
 import io.epochstore.core.layout.TableKey;
 import io.epochstore.core.log.LogBatch;
@@ -58,7 +59,8 @@ final class TestNode {
         executor = scheduler.newSerialExecutor();
         var objects = new RetryingObjectStore(
                 fixture.store.connect(process, new TrackingAllocator()), environment, RetryPolicy.UNLIMITED);
-        store = new ContainerStore(objects, TakeoverFixture.CLUSTER_ID, TakeoverFixture.CONTAINER_ID);
+        store = new ContainerStore(
+                objects, TakeoverFixture.CLUSTER_ID, TakeoverFixture.CONTAINER_ID, Rereader.withBackoff(environment));
         takeover = new Takeover(store, environment);
     }
 
@@ -100,6 +102,11 @@ final class TestNode {
 
     Optional<RecoveredState> recoverReadOnly(TakeoverHint hint) {
         return fixture.scheduler.await(scheduler.fork("recover", () -> takeover.recoverReadOnly(hint)));
+    }
+
+    Optional<RecoveredState> recoverReadOnlyWithRereads() {
+        return fixture.scheduler.await(
+                scheduler.fork("recover", () -> takeover.recoverReadOnlyWithRereads(TakeoverHint.NONE)));
     }
 
     /** Starts to write {@code count} more log chunks, as fast as the window and the live log limit allow. */

@@ -53,8 +53,14 @@ final class StateMetrics {
         addNodeGauge(
                 "append.memory.used.bytes", "Memory of appends that await a checkpoint", appendBudget::getUsedBytes);
         addNodeGauge("append.memory.limit.bytes", "The setting append-memory", appendBudget::getCapacityBytes);
-        addNodeGauge("takeover.memory.used.bytes", "Heap of takeovers and inherited log headers", () -> node.context().factory().getTakeoverUsage().usedBytes());
-        addNodeGauge("queued.takeovers", "Takeovers that wait for memory to start", () -> node.context().factory().getTakeoverUsage().queuedCount());
+        addNodeGauge(
+                "takeover.memory.used.bytes",
+                "Heap of takeovers and inherited log headers",
+                () -> node.context().factory().getTakeoverUsage().usedBytes());
+        addNodeGauge(
+                "queued.takeovers",
+                "Takeovers that wait for memory to start",
+                () -> node.context().factory().getTakeoverUsage().queuedCount());
         new JvmMemoryMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
