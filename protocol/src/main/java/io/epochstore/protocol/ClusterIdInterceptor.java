@@ -28,7 +28,8 @@ public final class ClusterIdInterceptor implements ServerInterceptor {
         if (expectedId == null || expectedId.equals(clusterId)) {
             return next.startCall(call, headers);
         }
-        String description = "node belongs to cluster %s, but the client expects %s".formatted(clusterId, expectedId);
+        String description = "node belongs to cluster %s, but the client expects %s"
+                .formatted(clusterId, UserText.sanitizeText(expectedId));
         call.close(Status.UNAVAILABLE.withDescription(description), new Metadata());
         return new ServerCall.Listener<>() {};
     }

@@ -1,15 +1,26 @@
 package io.epochstore.protocol;
 
+import java.util.regex.Pattern;
+
 /** The limits that every client and node of protocol version 1 observes. */
 public final class ProtocolLimits {
     /** The maximum size of a segment name in UTF-8. */
     public static final int MAX_NAME_BYTES = 255;
+
+    /** The valid ids of a node. */
+    public static final Pattern NODE_ID_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,50}");
 
     /** The maximum payload size of one append. */
     public static final int MAX_APPEND_BYTES = 16 << 20;
 
     /** The maximum size of a gRPC message: the largest append plus the headers of a full batch. */
     public static final int MAX_MESSAGE_BYTES = 17 << 20;
+
+    /** The maximum size of a request of {@code OpenWriter} or {@code Subscribe}. */
+    public static final int MAX_BATCH_REQUEST_BYTES = 1 << 20;
+
+    /** The maximum size of a request that has no batch. */
+    public static final int MAX_SIMPLE_REQUEST_BYTES = 16 << 10;
 
     /** The maximum number of items in one batch. */
     public static final int MAX_BATCH_ITEMS = 8192;

@@ -56,6 +56,7 @@ public final class Node implements AutoCloseable {
         this.self = config.createMember(server.resolvePort(), environment.random());
 
         var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        server.registerMetrics(registry);
         var platform = new NodePlatform(
                 environment,
                 SystemEnvironment.create(agentThread),
@@ -67,6 +68,7 @@ public final class Node implements AutoCloseable {
                 new NettyPeerChannelFactory(eventLoops, config.bindAddress().getAddress(), config.security()));
         this.assembly = new NodeAssembly(
                 self, httpListener.getUrl(self.getClientAddress()), cluster, config.containerConfig(), platform);
+        server.addRefusalListener(assembly.getClientActivity()::recordRefusal);
         this.monitoring = new MonitoringEndpoints(assembly.createMonitoredNode(eventLoops), registry);
         assembly.addReadinessListener(server::setServing);
     }

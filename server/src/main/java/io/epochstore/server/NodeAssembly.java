@@ -32,6 +32,7 @@ import io.epochstore.server.rpc.PeerService;
 import io.epochstore.server.rpc.RoutingService;
 import io.epochstore.server.rpc.SegmentService;
 import io.epochstore.server.rpc.call.RequestRouter;
+import io.epochstore.server.rpc.forward.CallForwarder;
 import io.epochstore.server.storehealth.StoreMonitor;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -59,6 +60,7 @@ public final class NodeAssembly {
     private final RetentionPauseReplicator retentionPause;
     private final IdentityGuard identity;
     private final List<BindableService> services;
+    private final ClientActivity clientActivity = new ClientActivity();
 
     /** Creates a stopped node, which reports {@code statusUrl} as the address of its status page. */
     public NodeAssembly(
@@ -90,21 +92,26 @@ public final class NodeAssembly {
                 environment.clock());
         this.host = new ContainerHost(context);
 
-        var clientActivity = new ClientActivity();
         var router = new RequestRouter(host, routingTable);
         this.adminService =
                 new AdminService(clusterId, statusUrl, context, host, storeMonitor, router, retentionPause, identity);
         var peerService = new PeerService(host, adminService, coordinator, identity, scheduler);
         var routingService = new RoutingService(clusterId, coordinator, routingTable);
+        var forwarder = new CallForwarder(
+                clusterId,
+                self.getNodeId(),
+                () -> coordinator.getView().assignment(),
+                platform.peerChannels()::openChannel);
         this.services = List.of(
-                new SegmentService(
+                forwarder.enableForwarding(new SegmentService(
                         router,
                         containers.getMemoryPool(),
                         containers.getAppendBudget(),
                         allocator,
                         platform.flushExecutor(),
-                        scheduler),
-                adminService,
+                        scheduler,
+                        clientActivity::recordDirectAppend)),
+                forwarder.enableForwarding(adminService),
                 routingService,
                 peerService);
         this.agent = new ClusterAgent(
@@ -120,6 +127,10 @@ public final class NodeAssembly {
 
     public List<BindableService> getServices() {
         return services;
+    }
+
+    public ClientActivity getClientActivity() {
+        return clientActivity;
     }
 
     public Coordinator getCoordinator() {

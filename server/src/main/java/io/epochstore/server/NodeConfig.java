@@ -1,6 +1,7 @@
 package io.epochstore.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstore.protocol.ProtocolLimits.NODE_ID_PATTERN;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
@@ -11,7 +12,6 @@ import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import java.net.InetSocketAddress;
 import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +34,6 @@ public record NodeConfig(
         ZooKeeperSecurity zookeeperSecurity,
         ListenerLimits limits,
         ContainerConfig containerConfig) {
-    private static final Pattern NODE_ID_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,50}");
-
     public NodeConfig {
         checkArgument(NODE_ID_PATTERN.matcher(nodeId).matches(), "node id must match %s", NODE_ID_PATTERN);
         checkArgument(!bindAddress.isUnresolved(), "bind host %s is unknown", bindAddress.getHostString());

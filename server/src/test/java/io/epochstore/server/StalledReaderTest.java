@@ -3,7 +3,6 @@ package io.epochstore.server;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Stopwatch;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SubscribeRequest;
@@ -43,6 +42,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StalledReaderTest {
     private static final int SEGMENT_BYTES = 4 << 20;
+    private static final String CONTAINER_READ_BYTES = "epochstore_container_read_bytes_total\\{.*}";
+    private static final String SUBSCRIPTION_EVICTIONS =
+            "epochstore_client_memory_evictions_total\\{.*subscriptions.*}";
     private static final UnpooledByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(true);
 
     private static TestCluster cluster;
@@ -97,28 +99,26 @@ class StalledReaderTest {
     }
 
     @Test
-    void subscriptionPollsForTheBudgetThatFinishedCallsStillHold() {
-        // 24 responses of 4 MiB fill the budget and its overdraft.
+    void subscriptionEvictsAFinishedCallThatHoldsTheBudget() {
+        // 21 responses of 4 MiB fill the budget up to its reserve.
         List<StalledCall> finished =
-                Stream.generate(() -> startSubscription(0)).limit(24).toList();
+                Stream.generate(() -> startSubscription(0)).limit(21).toList();
         for (StalledCall stalled : finished) {
             stalled.responding().join();
             stalled.call().halfClose();
         }
-        long initialBytes = getContainerReadBytes();
-        Stopwatch stopwatch = Stopwatch.createStarted();
 
-        StalledCall waiting = startSubscription(SEGMENT_BYTES - 1);
-        waitUntil(
-                "the last byte is sent, or read ten times",
-                () -> waiting.responding().isDone() || getContainerReadBytes() >= initialBytes + 10);
+        startSubscription(SEGMENT_BYTES - 1).responding().join();
+        assertThat(sumMetric(SUBSCRIPTION_EVICTIONS))
+                .as("evictions for one byte")
+                .isZero();
 
-        assertThat(waiting.responding()).isNotDone();
-        assertThat(getContainerReadBytes() - initialBytes)
-                .as("attempts, which are at least 20 ms apart")
-                .isLessThanOrEqualTo(1 + stopwatch.elapsed().toMillis() / 20);
-        finished.getFirst().call().cancel("end of test", null);
-        waiting.responding().join();
+        long initialBytes = sumMetric(CONTAINER_READ_BYTES);
+        startSubscription(1).responding().join();
+        assertThat(sumMetric(SUBSCRIPTION_EVICTIONS)).isOne();
+        assertThat(sumMetric(CONTAINER_READ_BYTES) - initialBytes)
+                .as("bytes of the refused attempt and of the one after the eviction")
+                .isLessThan(2L * SEGMENT_BYTES);
     }
 
     @Test
@@ -176,10 +176,10 @@ class StalledReaderTest {
         return new StalledCall(call, responding);
     }
 
-    private static long getContainerReadBytes() {
+    private static long sumMetric(String seriesPattern) {
         URI uri = URI.create(cluster.getNode("node-0").getStatusUrl()).resolve("/metrics");
         try (var metrics = new Scanner(uri.toURL().openStream(), StandardCharsets.UTF_8)) {
-            return (long) metrics.findAll("epochstore_container_read_bytes_total\\{.*} (\\S+)")
+            return (long) metrics.findAll(seriesPattern + " (\\S+)")
                     .mapToDouble(match -> Double.parseDouble(match.group(1)))
                     .sum();
         } catch (IOException failure) {

@@ -8,21 +8,29 @@ import io.epochstore.protocol.v1.AdminServiceGrpc;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
+import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.security.Caller;
+import io.epochstore.server.security.Delegation;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.Permission;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.SSLSession;
 
 /**
  * Authenticates each call once, when it starts. It decides a call about the cluster itself. For a call about segments
@@ -31,7 +39,7 @@ import java.util.Objects;
 public final class AccessInterceptor implements ServerInterceptor {
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
-    private static final Context.Key<NameScope> SCOPE = Context.key("name-scope");
+    private static final Context.Key<CallAccess> ACCESS = Context.key("call-access");
 
     private static final ImmutableMap<String, Permission> SEGMENT_PERMISSIONS =
             ImmutableMap.<String, Permission>builder()
@@ -66,47 +74,106 @@ public final class AccessInterceptor implements ServerInterceptor {
                     .buildOrThrow();
 
     private final ListenerSecurity security;
+    private final AccessRefusals unauthenticatedCalls = new AccessRefusals(Status.Code.UNAUTHENTICATED);
+    private final AccessRefusals deniedCalls = new AccessRefusals(Status.Code.PERMISSION_DENIED);
+    private final List<Runnable> refusalListeners = new CopyOnWriteArrayList<>();
 
-    AccessInterceptor(ListenerSecurity security) {
+    private record CallAccess(String principal, NameScope scope, boolean forwarded) {}
+
+    public AccessInterceptor(ListenerSecurity security) {
         this.security = security;
     }
 
     /** Returns the names that the current call may access. Valid only in a service method. */
     public static NameScope getCallScope() {
-        return requireNonNull(SCOPE.get(), "the current call has no name scope");
+        return getCallAccess().scope();
+    }
+
+    /** Returns whether another node has forwarded the current call. Valid only in a service method. */
+    public static boolean isCallForwarded() {
+        return getCallAccess().forwarded();
+    }
+
+    /** Adds the credentials with which this node forwards the current call to {@code headers}. */
+    public static void addDelegation(Metadata headers) {
+        headers.put(AUTHORIZATION, new Delegation(getCallAccess().principal(), getCallScope()).toHeader());
+    }
+
+    /** Returns whether {@code method} is addressed to the owner of a container. */
+    public static boolean isForwardable(MethodDescriptor<?, ?> method) {
+        return SegmentServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
+                || method.getFullMethodName()
+                        .equals(AdminServiceGrpc.getRunMaintenanceMethod().getFullMethodName());
+    }
+
+    /** Ends a call that has not reached its handler. */
+    public static <Q> ServerCall.Listener<Q> refuseCall(ServerCall<Q, ?> call, Status status) {
+        call.close(status, new Metadata());
+        return new ServerCall.Listener<>() {};
+    }
+
+    /** Runs {@code listener}, which must not block, when a call for an owner is refused as {@code UNAUTHENTICATED}. */
+    public void addRefusalListener(Runnable listener) {
+        refusalListeners.add(listener);
+    }
+
+    void registerMetrics(MeterRegistry registry) {
+        unauthenticatedCalls.registerMetrics(registry);
+        deniedCalls.registerMetrics(registry);
     }
 
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        String method = call.getMethodDescriptor().getFullMethodName();
-        if (method.equals(HealthGrpc.getCheckMethod().getFullMethodName())) {
+        MethodDescriptor<Q, R> method = call.getMethodDescriptor();
+        String methodName = method.getFullMethodName();
+        if (methodName.equals(HealthGrpc.getCheckMethod().getFullMethodName())) {
             return next.startCall(call, headers);
         }
-        Caller caller = security.authenticateCaller(
-                        call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION), headers.get(AUTHORIZATION))
-                .orElse(null);
-        if (caller == null) {
+        SSLSession session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
+        String authorization = headers.get(AUTHORIZATION);
+        Optional<Delegation> delegation = Optional.ofNullable(authorization)
+                .filter(_ -> isForwardable(method))
+                .flatMap(Delegation::parseHeader);
+        Optional<Caller> caller = delegation.isPresent()
+                ? security.authenticateDelegation(session, delegation.get())
+                : security.authenticateCaller(session, authorization);
+        if (caller.isEmpty()) {
+            if (isForwardable(method)) {
+                refusalListeners.forEach(Runnable::run);
+            }
             return refuseCall(
-                    call, Status.UNAUTHENTICATED.withDescription("a known token or a client certificate is required"));
+                    call,
+                    unauthenticatedCalls.recordRefusal(call, "a known token or a client certificate is required"));
         }
-        Permission permission = SEGMENT_PERMISSIONS.get(method);
-        if (permission != null && caller.hasSegmentPermission(permission)) {
-            return Contexts.interceptCall(
-                    Context.current().withValue(SCOPE, caller.getScope(permission)), call, headers, next);
+        String principal = caller.get().getPrincipal();
+        Optional<NameScope> scope = findScope(caller.get(), methodName);
+        if (scope.isEmpty()) {
+            return refuseCall(
+                    call, deniedCalls.recordRefusal(call, "no grant of '" + principal + "' permits " + methodName));
         }
-        if (caller.hasClusterPermission(
-                Objects.requireNonNullElse(CLUSTER_PERMISSIONS.get(method), Permission.ADMINISTER))) {
-            return Contexts.interceptCall(Context.current().withValue(SCOPE, NameScope.ALL), call, headers, next);
+        CallMemory memory = CallControl.getCurrent().getMemory();
+        if (!memory.tryAuthorize()) {
+            return refuseCall(call, Status.RESOURCE_EXHAUSTED.withDescription(memory.describeRefusal()));
         }
-        return refuseCall(
-                call,
-                Status.PERMISSION_DENIED.withDescription(
-                        "no grant of '" + caller.getPrincipal() + "' permits " + method));
+        var access = new CallAccess(principal, scope.get(), delegation.isPresent());
+        return Contexts.interceptCall(Context.current().withValue(ACCESS, access), call, headers, next);
     }
 
-    private static <Q> ServerCall.Listener<Q> refuseCall(ServerCall<Q, ?> call, Status status) {
-        call.close(status, new Metadata());
-        return new ServerCall.Listener<>() {};
+    private static CallAccess getCallAccess() {
+        return requireNonNull(ACCESS.get(), "the current call is not authorized");
+    }
+
+    /** Returns the names on which {@code caller} may call the method, or empty if it may not call it. */
+    private static Optional<NameScope> findScope(Caller caller, String methodName) {
+        Permission permission = SEGMENT_PERMISSIONS.get(methodName);
+        if (permission != null) {
+            return caller.hasSegmentPermission(permission)
+                    ? Optional.of(caller.getScope(permission))
+                    : Optional.empty();
+        }
+        Permission clusterPermission =
+                Objects.requireNonNullElse(CLUSTER_PERMISSIONS.get(methodName), Permission.ADMINISTER);
+        return caller.hasClusterPermission(clusterPermission) ? Optional.of(NameScope.ALL) : Optional.empty();
     }
 }

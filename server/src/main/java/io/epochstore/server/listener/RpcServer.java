@@ -4,18 +4,21 @@ import com.google.common.base.Throwables;
 import io.epochstore.protocol.ClusterIdInterceptor;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.runtime.eventloop.EventLoopPool;
+import io.epochstore.server.memory.ListenerBudgets;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.TlsIdentity;
 import io.grpc.BindableService;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Server;
 import io.grpc.ServerCredentials;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.TlsServerCredentials;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.grpc.util.MutableHandlerRegistry;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
@@ -33,7 +36,6 @@ public final class RpcServer implements AutoCloseable {
     /** Bounds what a client can have buffered here, per stream, while the node does not read. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
-    private static final long MAX_PARTIAL_REQUEST_BYTES = 128 << 20;
     private static final int MAX_HEADER_BYTES = 8 << 10;
     private static final long IDLE_CONNECTION_TIMEOUT_MINUTES = 5;
     private static final int MAX_SOCKET_READ_BYTES = 1 << 20;
@@ -45,6 +47,8 @@ public final class RpcServer implements AutoCloseable {
 
     private final MutableHandlerRegistry registry = new MutableHandlerRegistry();
     private final HealthStatusManager health = new HealthStatusManager();
+    private final ListenerBudgets budgets = ListenerBudgets.create(System::nanoTime);
+    private final AccessInterceptor access;
     private final InetSocketAddress address;
     private final Server server;
     private boolean listening;
@@ -56,11 +60,13 @@ public final class RpcServer implements AutoCloseable {
             String clusterId,
             EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
-        CancellationLogFilter.installFilter();
+        TransportLogFilter.installFilters();
+        this.access = new AccessInterceptor(security);
         ServerCredentials credentials = security.getIdentity()
                 .map(RpcServer::createTlsCredentials)
                 .orElseGet(InsecureServerCredentials::create);
-        NettyServerBuilder builder = NettyServerBuilder.forAddress(address, credentials)
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(
+                        address, MeteringNegotiator.wrapCredentials(credentials))
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
                 .channelFactory(() -> createListener(limits.maxConnections()))
@@ -72,18 +78,17 @@ public final class RpcServer implements AutoCloseable {
                         new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(16))
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
-                .addStreamTracerFactory(new PartialRequestLimiter(MAX_PARTIAL_REQUEST_BYTES))
-                .addStreamTracerFactory(StreamResetter.TRACER_FACTORY)
+                .addStreamTracerFactory(MeteredStream.TRACER_FACTORY)
                 .maxConcurrentCallsPerConnection(limits.maxStreamsPerConnection())
                 .maxInboundMetadataSize(MAX_HEADER_BYTES)
                 .maxConnectionIdle(IDLE_CONNECTION_TIMEOUT_MINUTES, TimeUnit.MINUTES)
                 .keepAliveTime(30, TimeUnit.SECONDS)
                 .permitKeepAliveTime(5, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
-                .intercept(new AccessInterceptor(security))
+                .intercept(access)
                 .intercept(new ClusterIdInterceptor(clusterId))
-                .addService(health.getHealthService())
-                .addService(ProtoReflectionServiceV1.newInstance())
+                .addService(guardCalls(health.getHealthService()))
+                .addService(guardCalls(ProtoReflectionServiceV1.newInstance()))
                 .fallbackHandlerRegistry(registry);
         this.address = address;
         this.server = builder.build();
@@ -100,8 +105,18 @@ public final class RpcServer implements AutoCloseable {
     }
 
     public void startServices(List<BindableService> services) {
-        services.forEach(registry::addService);
+        services.forEach(service -> registry.addService(guardCalls(service)));
         startListening();
+    }
+
+    public void registerMetrics(MeterRegistry meters) {
+        budgets.registerMetrics(meters);
+        access.registerMetrics(meters);
+    }
+
+    /** See {@link AccessInterceptor#addRefusalListener}. */
+    public void addRefusalListener(Runnable listener) {
+        access.addRefusalListener(listener);
     }
 
     /** Sets the status that the standard health service reports. */
@@ -122,9 +137,13 @@ public final class RpcServer implements AutoCloseable {
         server.shutdownNow();
     }
 
-    private static ServerChannel createListener(int maxConnections) {
+    private static ServerServiceDefinition guardCalls(BindableService service) {
+        return ServiceDefinitions.interceptSerialized(service.bindService(), GuardedCall::startCall);
+    }
+
+    private ServerChannel createListener(int maxConnections) {
         ServerChannel listener = EventLoopPool.createServerChannel();
-        listener.pipeline().addLast(new ConnectionLimiter(maxConnections));
+        listener.pipeline().addLast(new ConnectionLimiter(maxConnections, budgets));
         return listener;
     }
 

@@ -1,4 +1,4 @@
-/** The allocator of a node's direct buffers. */
+/** The allocator of direct memory, and the budgets to which every transport charges its connections and calls. */
 @NullMarked
 package io.epochstore.server.memory;
 

@@ -5,6 +5,7 @@ import static io.epochstore.server.rpc.call.Calls.completeCall;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AcceptRestoreRequest;
 import io.epochstore.protocol.v1.AdminResponse;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
@@ -127,7 +128,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
             host.validateContainerId(request.getContainerId());
             operations.moveContainer(
                     request.getContainerId(),
-                    request.getTargetNodeId(),
+                    validateNodeId("target_node_id", request.getTargetNodeId()),
                     Calls.toOptional(request.hasExpectedVersion(), request.getExpectedVersion()));
             context.routingTable().findRoute(request.getContainerId()).ifPresent(response::setRoute);
             return response.build();
@@ -139,7 +140,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     public void drainNode(DrainNodeRequest request, StreamObserver<AdminResponse> responses) {
         forkAction(
                 () -> operations.drainNode(
-                        request.getNodeId(),
+                        validateNodeId("node_id", request.getNodeId()),
                         Calls.toOptional(request.hasExpectedVersion(), request.getExpectedVersion())),
                 responses);
     }
@@ -161,6 +162,14 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 container -> startMaintenance(container, request),
                 _ -> completeCall(responses, AdminResponse.getDefaultInstance()),
                 error -> completeCall(responses, toResponse(error)));
+    }
+
+    private static String validateNodeId(String fieldName, String nodeId) {
+        if (!ProtocolLimits.NODE_ID_PATTERN.matcher(nodeId).matches()) {
+            throw new RequestException(
+                    ErrorReason.INVALID_ARGUMENT, fieldName + " must match " + ProtocolLimits.NODE_ID_PATTERN);
+        }
+        return nodeId;
     }
 
     private static CompletableFuture<Void> startMaintenance(Container container, RunMaintenanceRequest request) {

@@ -1,6 +1,6 @@
 package io.epochstore.server.rpc;
 
-import com.google.common.net.HostAndPort;
+import io.epochstore.protocol.NodeAddresses;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.security.ListenerSecurity;
 import io.grpc.Attributes;
@@ -35,8 +35,7 @@ public final class NettyPeerChannelFactory implements PeerChannelFactory {
 
     @Override
     public ManagedChannel openChannel(String address) {
-        HostAndPort target = HostAndPort.fromString(address);
-        return NettyChannelBuilder.forAddress(target.getHost(), target.getPort(), credentials)
+        return NettyChannelBuilder.forTarget(NodeAddresses.toTarget(address), credentials)
                 .directExecutor()
                 .disableRetry()
                 .flowControlWindow(NettyChannelBuilder.DEFAULT_FLOW_CONTROL_WINDOW) // A fixed window needs no pings.

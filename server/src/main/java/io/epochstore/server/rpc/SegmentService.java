@@ -37,6 +37,7 @@ import io.epochstore.protocol.v1.SetRetentionRequest;
 import io.epochstore.protocol.v1.TruncateSegmentRequest;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.listener.ServiceDefinitions;
 import io.epochstore.server.rpc.append.AppendMethod;
 import io.epochstore.server.rpc.append.OpenWriterCall;
 import io.epochstore.server.rpc.call.Calls;
@@ -45,11 +46,8 @@ import io.epochstore.server.rpc.read.ReadMethods;
 import io.grpc.BindableService;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
-import io.grpc.ServiceDescriptor;
-import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -66,34 +64,33 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     /** The methods that carry segment data, which replace the generated ones. */
     private final ImmutableList<ServerMethodDefinition<?, ?>> payloadMethods;
 
+    /** {@code directAppendListener} runs for each append request that no other node has forwarded. */
     public SegmentService(
             RequestRouter router,
             MemoryPool memoryPool,
             MemoryBudget appendBudget,
             ByteBufAllocator allocator,
             Executor flushExecutor,
-            Scheduler scheduler) {
+            Scheduler scheduler,
+            Runnable directAppendListener) {
         this.router = router;
         this.payloadMethods = ImmutableList.<ServerMethodDefinition<?, ?>>builder()
-                .add(AppendMethod.createDefinition(router, appendBudget, allocator, flushExecutor))
+                .add(AppendMethod.createDefinition(
+                        router, appendBudget, allocator, flushExecutor, directAppendListener))
                 .addAll(ReadMethods.createDefinitions(router, memoryPool, scheduler))
                 .build();
     }
 
     @Override
     public ServerServiceDefinition bindService() {
-        ServerServiceDefinition generated = SegmentServiceGrpc.bindService(this);
-        List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>(generated.getMethods());
-        for (ServerMethodDefinition<?, ?> replacement : payloadMethods) {
-            methods.remove(generated.getMethod(replacement.getMethodDescriptor().getFullMethodName()));
-            methods.add(replacement);
-        }
-        ServiceDescriptor.Builder descriptor = ServiceDescriptor.newBuilder(SegmentServiceGrpc.SERVICE_NAME)
-                .setSchemaDescriptor(generated.getServiceDescriptor().getSchemaDescriptor());
-        methods.forEach(method -> descriptor.addMethod(method.getMethodDescriptor()));
-        ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(descriptor.build());
-        methods.forEach(service::addMethod);
-        return service.build();
+        return ServiceDefinitions.replaceMethods(SegmentServiceGrpc.bindService(this), generated -> {
+            String name = generated.getMethodDescriptor().getFullMethodName();
+            return payloadMethods.stream()
+                    .filter(method ->
+                            method.getMethodDescriptor().getFullMethodName().equals(name))
+                    .findFirst()
+                    .orElse(generated);
+        });
     }
 
     @Override
@@ -186,12 +183,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void openWriter(OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
-        Status status = Calls.validateBatchSize(request.getWritersCount());
-        if (status.isOk()) {
-            OpenWriterCall.startCall(router.restrictToCaller(), openReplyBudget, request, responses);
-        } else {
-            responses.onError(status.asRuntimeException());
-        }
+        OpenWriterCall.startCall(router.restrictToCaller(), openReplyBudget, request, responses);
     }
 
     @Override

@@ -6,6 +6,8 @@ import io.epochstore.core.api.NameScope;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** An authenticated principal and what it may do. Immutable. */
 public final class Caller {
@@ -17,14 +19,28 @@ public final class Caller {
     private final Map<Permission, NameScope> scopes = new EnumMap<>(Permission.class);
 
     Caller(String principal, List<Grant> grants) {
+        this(
+                principal,
+                permission -> grants.stream()
+                        .filter(grant -> grant.role().includes(permission))
+                        .map(Grant::namePrefix));
+    }
+
+    private Caller(String principal, Function<Permission, Stream<String>> findPrefixes) {
         this.principal = principal;
         for (Permission permission : Permission.values()) {
-            List<String> prefixes = grants.stream()
-                    .filter(grant -> grant.role().includes(permission))
-                    .map(Grant::namePrefix)
-                    .toList();
+            List<String> prefixes = findPrefixes.apply(permission).distinct().toList();
             scopes.put(permission, prefixes.contains("") ? NameScope.ALL : new NameScope(prefixes));
         }
+    }
+
+    /** Returns this caller with each permission limited to the names that are also in {@code limit}. */
+    Caller restrictToScope(NameScope limit) {
+        return new Caller(
+                principal,
+                permission -> Stream.concat(
+                        getScope(permission).prefixes().stream().filter(limit::contains),
+                        limit.prefixes().stream().filter(getScope(permission)::contains)));
     }
 
     public String getPrincipal() {

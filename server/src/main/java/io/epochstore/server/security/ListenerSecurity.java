@@ -66,8 +66,22 @@ public final class ListenerSecurity {
             return Optional.empty();
         }
         return (authorization == null ? findCertificatePrincipal(session) : findTokenPrincipal(authorization))
-                .map(principal ->
-                        Objects.requireNonNullElseGet(callers.get(principal), () -> new Caller(principal, List.of())));
+                .map(this::getCaller);
+    }
+
+    /**
+     * Returns the original caller of a forwarded call, with the rights that both nodes grant it. Returns empty unless the
+     * certificate of {@code session} has the role node.
+     */
+    public Optional<Caller> authenticateDelegation(@Nullable SSLSession session, Delegation delegation) {
+        return authenticateCaller(session, null)
+                .filter(relay -> relay.hasClusterPermission(Permission.COORDINATE))
+                .map(_ -> identity == null ? Caller.UNRESTRICTED : getCaller(delegation.principal()))
+                .map(caller -> caller.restrictToScope(delegation.scope()));
+    }
+
+    private Caller getCaller(String principal) {
+        return Objects.requireNonNullElseGet(callers.get(principal), () -> new Caller(principal, List.of()));
     }
 
     /** The look-up compares digests, so its duration reveals nothing about a token. */

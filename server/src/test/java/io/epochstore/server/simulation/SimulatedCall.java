@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Futures;
-import io.epochstore.server.listener.StreamResetter;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Context;
@@ -174,10 +173,7 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
     /** The server's end, whose message types differ from the client's if it has its own marshallers. */
     private final class ServerSide<I, O> extends ServerCall<I, O> {
         private final ServerMethodDefinition<I, O> definition;
-        private final Context.CancellableContext context = StreamResetter.TRACER_FACTORY
-                .newServerStreamTracer(method.getFullMethodName(), new Metadata())
-                .filterContext(Context.ROOT)
-                .withCancellation();
+        private final Context.CancellableContext context = Context.ROOT.withCancellation();
         private final Cancellable registration = serverSocket.addCloseListener(_ -> terminate(true));
         private ServerCall.Listener<I> listener = new ServerCall.Listener<>() {};
         private boolean closed;

@@ -8,6 +8,7 @@ import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendReply;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.runtime.Futures;
+import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.call.ResponseStream;
@@ -28,12 +29,13 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
     private final RequestRouter router;
     private final MemoryBudget appendBudget;
     private final ByteBufAllocator allocator;
-    private final PausedStreams pausedStreams;
+    private final CallControl control = CallControl.getCurrent();
     private final Executor flushExecutor;
+    private final Runnable requestListener;
     private final ResponseStream<AppendResponse> responses;
 
-    /** Reused while it is pending, so that a stream that is resumed early adds no waiter. Confined to {@link #onNext}. */
-    private CompletableFuture<?> readCondition = CompletableFuture.allOf();
+    /** Cancelled with the call, so that the budget does not retain ended calls during an outage. */
+    private volatile CompletableFuture<Void> budgetAvailability = CompletableFuture.allOf();
 
     // Guarded by this.
     private final List<AppendReply> unsentReplies = new ArrayList<>();
@@ -45,15 +47,16 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
             RequestRouter router,
             MemoryBudget appendBudget,
             ByteBufAllocator allocator,
-            PausedStreams pausedStreams,
             Executor flushExecutor,
+            Runnable requestListener,
             StreamObserver<AppendResponse> observer) {
         this.router = router;
         this.appendBudget = appendBudget;
         this.allocator = allocator;
-        this.pausedStreams = pausedStreams;
         this.flushExecutor = flushExecutor;
+        this.requestListener = requestListener;
         this.responses = new ResponseStream<>(observer, Calls.CONTROL_BUFFER_BYTES);
+        responses.addTerminationListener(() -> budgetAvailability.cancel(false));
         responses.enableManualFlowControl();
         responses.requestNext();
     }
@@ -69,13 +72,10 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
             synchronized (this) {
                 unansweredCount += request.getHeaders().size();
             }
+            requestListener.run();
             ContainerBatch.splitRequest(request, allocator, this::submitBatch);
         }
-        if (readCondition.isDone()) {
-            readCondition = responses.whenReady().thenCompose(_ -> appendBudget.whenAvailable());
-        }
-        CompletableFuture<?> condition = readCondition;
-        Futures.addListener(pausedStreams.pauseUntil(condition), () -> resumeReading(condition));
+        responses.runWhenReady(this::readWhenBudgetAvailable);
     }
 
     @Override
@@ -89,13 +89,9 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
         flushReplies();
     }
 
-    private void resumeReading(CompletableFuture<?> condition) {
-        if (condition.isDone() || responses.isReady()) {
-            responses.requestNext();
-        } else {
-            responses.finishCall(Status.RESOURCE_EXHAUSTED.withDescription("the client does not read its replies, and "
-                    + PausedStreams.MAX_STREAMS + " other streams are paused"));
-        }
+    private void readWhenBudgetAvailable() {
+        budgetAvailability = appendBudget.whenAvailable();
+        Futures.addListener(budgetAvailability, responses::requestNext);
     }
 
     private void submitBatch(ContainerBatch batch) {
@@ -124,7 +120,7 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
 
     private synchronized void addReplies(ImmutableLongArray requestIds, IntFunction<AppendReply.Builder> replyAtIndex) {
         if (unsentReplies.isEmpty()) {
-            flushExecutor.execute(this::flushReplies);
+            flushExecutor.execute(() -> control.runOrAbort(this::flushReplies));
         }
         for (int index = 0; index < requestIds.length(); index++) {
             unsentReplies.add(replyAtIndex

@@ -4,6 +4,7 @@ import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
@@ -17,13 +18,21 @@ public final class AppendMethod {
 
     /** {@code flushExecutor} runs a task after the current one, so that one response carries a commit's replies. */
     public static ServerMethodDefinition<?, ?> createDefinition(
-            RequestRouter router, MemoryBudget appendBudget, ByteBufAllocator allocator, Executor flushExecutor) {
+            RequestRouter router,
+            MemoryBudget appendBudget,
+            ByteBufAllocator allocator,
+            Executor flushExecutor,
+            Runnable directAppendListener) {
         MethodDescriptor<AppendRequest, AppendResponse> generated = SegmentServiceGrpc.getAppendMethod();
-        var pausedStreams = new PausedStreams();
         return ServerMethodDefinition.create(
                 generated.toBuilder(ReceivedAppends.MARSHALLER, generated.getResponseMarshaller())
                         .build(),
                 ServerCalls.asyncBidiStreamingCall(responses -> new AppendCall(
-                        router.restrictToCaller(), appendBudget, allocator, pausedStreams, flushExecutor, responses)));
+                        router.restrictToCaller(),
+                        appendBudget,
+                        allocator,
+                        flushExecutor,
+                        AccessInterceptor.isCallForwarded() ? () -> {} : directAppendListener,
+                        responses)));
     }
 }

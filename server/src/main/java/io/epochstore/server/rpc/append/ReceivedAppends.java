@@ -3,12 +3,15 @@ package io.epochstore.server.rpc.append;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendRequest;
-import io.epochstore.server.rpc.call.Calls;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.server.listener.RequestLimit;
 import io.grpc.Detachable;
 import io.grpc.HasByteBuffer;
 import io.grpc.MethodDescriptor;
@@ -28,6 +31,9 @@ import java.util.List;
  */
 final class ReceivedAppends implements AutoCloseable {
     static final MethodDescriptor.Marshaller<ReceivedAppends> MARSHALLER = new RequestMarshaller();
+
+    private static final Parser<AppendHeader> HEADER_PARSER = DiscardUnknownFieldsParser.wrap(AppendHeader.parser());
+    private static final RequestLimit LIMIT = RequestLimit.forMethod(SegmentServiceGrpc.getAppendMethod());
 
     private static final int TAG_TYPE_BITS = 3;
     private static final int APPENDS_TAG =
@@ -49,13 +55,16 @@ final class ReceivedAppends implements AutoCloseable {
 
     /** Returns whether the batch has a permitted size, and its lengths add up to that of its payload. */
     Status validateFraming() {
-        Status sizeStatus = Calls.validateBatchSize(appendCount);
+        if (appendCount > ProtocolLimits.MAX_BATCH_ITEMS) {
+            return Status.INVALID_ARGUMENT.withDescription(
+                    "the batch has " + appendCount + " items; the limit is " + ProtocolLimits.MAX_BATCH_ITEMS);
+        }
         long totalLength = 0;
         for (AppendHeader header : headers) {
             totalLength += Integer.toUnsignedLong(header.getLength());
         }
-        return !sizeStatus.isOk() || totalLength == payloadBytes
-                ? sizeStatus
+        return totalLength == payloadBytes
+                ? Status.OK
                 : Status.INVALID_ARGUMENT.withDescription(
                         "the append lengths total " + totalLength + " bytes, but the payload has " + payloadBytes);
     }
@@ -103,7 +112,7 @@ final class ReceivedAppends implements AutoCloseable {
                 payloadPosition = input.getTotalBytesRead();
                 input.skipRawBytes(payloadBytes);
             } else if (tag == APPENDS_TAG && ++appendCount <= ProtocolLimits.MAX_BATCH_ITEMS) {
-                headers.add(input.readMessage(AppendHeader.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+                headers.add(input.readMessage(HEADER_PARSER, ExtensionRegistryLite.getEmptyRegistry()));
             } else {
                 input.skipField(tag);
             }
@@ -119,7 +128,7 @@ final class ReceivedAppends implements AutoCloseable {
                 var request = new ReceivedAppends(
                         stream instanceof Detachable detachable && stream.markSupported()
                                 ? detachable.detach()
-                                : new ByteArrayInputStream(stream.readAllBytes()));
+                                : new ByteArrayInputStream(LIMIT.readRequest(stream)));
                 try {
                     request.parseFields();
                     return request;

@@ -1,7 +1,5 @@
 package io.epochstore.server.rpc.call;
 
-import io.epochstore.protocol.ProtocolLimits;
-import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.OptionalLong;
 
@@ -16,13 +14,6 @@ public final class Calls {
     public static <T> void completeCall(StreamObserver<T> responses, T response) {
         responses.onNext(response);
         responses.onCompleted();
-    }
-
-    public static Status validateBatchSize(int itemCount) {
-        return itemCount <= ProtocolLimits.MAX_BATCH_ITEMS
-                ? Status.OK
-                : Status.INVALID_ARGUMENT.withDescription(
-                        "the batch has " + itemCount + " items; the limit is " + ProtocolLimits.MAX_BATCH_ITEMS);
     }
 
     public static OptionalLong toOptional(boolean present, long value) {

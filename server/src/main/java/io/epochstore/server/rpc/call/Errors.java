@@ -2,6 +2,7 @@ package io.epochstore.server.rpc.call;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.protocol.UserText;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.server.assignment.NodeNotFoundException;
@@ -37,7 +38,10 @@ public final class Errors {
     }
 
     private static ErrorDetail createError(ErrorReason reason, String message) {
-        return ErrorDetail.newBuilder().setReason(reason).setMessage(message).build();
+        return ErrorDetail.newBuilder()
+                .setReason(reason)
+                .setMessage(UserText.sanitizeText(message))
+                .build();
     }
 
     private static ErrorReason toReason(ErrorCode code) {

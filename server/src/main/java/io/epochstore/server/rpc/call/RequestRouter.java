@@ -1,7 +1,6 @@
 package io.epochstore.server.rpc.call;
 
 import io.epochstore.core.api.Container;
-import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.protocol.Routing;
@@ -12,6 +11,7 @@ import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.host.RoutingTable;
 import io.epochstore.server.listener.AccessInterceptor;
+import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.metrics.NodeMetrics;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -47,7 +47,7 @@ public final class RequestRouter {
         return host.getContainer(containerId).withScope(scope);
     }
 
-    /** Runs {@code operation} on a container, and calls exactly one of the callbacks, on any thread. */
+    /** Runs {@code operation} on a container, and calls exactly one callback, on any thread. Valid only in a service method. */
     public <T> void dispatchRequest(
             int containerId,
             Function<Container, CompletableFuture<T>> operation,
@@ -56,10 +56,14 @@ public final class RequestRouter {
         CompletableFuture<T> result;
         try {
             result = operation.apply(getContainer(containerId));
-        } catch (RequestException | ContainerException failure) {
+        } catch (RuntimeException failure) {
             result = CompletableFuture.failedFuture(failure);
         }
-        Futures.addCallback(result, onSuccess, failure -> onError.accept(toError(containerId, failure)));
+        CallControl control = CallControl.getCurrent();
+        Futures.addCallback(
+                result,
+                value -> control.runOrAbort(() -> onSuccess.accept(value)),
+                failure -> control.runOrAbort(() -> onError.accept(toError(containerId, failure))));
     }
 
     public NodeMetrics getMetrics() {

@@ -1,6 +1,7 @@
 package io.epochstore.server.rpc.call;
 
 import io.epochstore.runtime.Futures;
+import io.epochstore.server.listener.CallControl;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -12,6 +13,7 @@ public final class ResponseStream<T> {
     public static final int READY_WHEN_EMPTY = 1;
 
     private final ServerCallStreamObserver<T> observer;
+    private final CallControl control = CallControl.getCurrent();
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final CompletableFuture<Boolean> streamClosure = new CompletableFuture<>();
 
@@ -45,6 +47,16 @@ public final class ResponseStream<T> {
             return CompletableFuture.completedFuture(false);
         }
         return observer.isReady() ? CompletableFuture.completedFuture(true) : readiness;
+    }
+
+    /** Runs {@code action} when the stream is ready, and never if the call ends first. */
+    public void runWhenReady(Runnable action) {
+        CompletableFuture<Boolean> ready = whenReady();
+        Futures.addListener(ready, () -> {
+            if (Futures.getCompleted(ready)) {
+                control.runOrAbort(action);
+            }
+        });
     }
 
     /** Runs {@code listener} when the call is finished or cancelled. */

@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.server.listener.PrechargedResponse;
 import io.grpc.Drainable;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
@@ -22,7 +23,7 @@ import java.util.List;
  * the heap.
  *
  * @param fields the message without that field
- * @param payload borrowed until the response is sent, which consumes their readable bytes
+ * @param payload charged by the sender, and borrowed until the response is sent, which consumes their readable bytes
  */
 record PayloadResponse(MessageLite fields, int payloadFieldNumber, List<ByteBuf> payload) {
     static final MethodDescriptor.Marshaller<PayloadResponse> MARSHALLER = new ResponseMarshaller();
@@ -62,11 +63,12 @@ record PayloadResponse(MessageLite fields, int payloadFieldNumber, List<ByteBuf>
         }
     }
 
-    private static final class EncodedStream extends InputStream implements Drainable, KnownLength {
+    private static final class EncodedStream extends InputStream implements Drainable, KnownLength, PrechargedResponse {
         /** gRPC accepts only arrays. One of this size stays in the processor's cache between the two copies. */
         private static final int TRANSFER_BYTES = 64 << 10;
 
         private final Iterator<ByteBuf> laterParts;
+        private final int prechargedBytes;
         private ByteBuf part;
         private int remainingBytes;
 
@@ -78,6 +80,12 @@ record PayloadResponse(MessageLite fields, int payloadFieldNumber, List<ByteBuf>
             part = Unpooled.wrappedBuffer(response.encodePrefix(payloadBytes));
             laterParts = response.payload.iterator();
             remainingBytes = part.readableBytes() + payloadBytes;
+            prechargedBytes = payloadBytes;
+        }
+
+        @Override
+        public int getPrechargedBytes() {
+            return prechargedBytes;
         }
 
         @Override

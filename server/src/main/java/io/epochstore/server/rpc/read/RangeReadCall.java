@@ -10,11 +10,13 @@ import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -28,9 +30,11 @@ final class RangeReadCall {
     /** Small responses are queued up to this size, so that the task does not wait for each of them. */
     private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+
     private final RequestRouter router;
     private final Scheduler scheduler;
-    private final SendBudget.Account sendAccount;
+    private final EvictingBudget.Account sendAccount;
     private final ReadRequest request;
     private final int containerId;
     private final ResponseStream<PayloadResponse> responses;
@@ -39,7 +43,7 @@ final class RangeReadCall {
     RangeReadCall(
             RequestRouter router,
             Scheduler scheduler,
-            SendBudget.Account sendAccount,
+            EvictingBudget.Account sendAccount,
             ReadRequest request,
             StreamObserver<PayloadResponse> observer) {
         this.router = router;
@@ -65,7 +69,7 @@ final class RangeReadCall {
                                 .build(),
                         List.of()));
             } finally {
-                responses.addCloseListener(sendAccount::releaseAll);
+                responses.addCloseListener(sendAccount::close);
                 responses.finishCall(Status.OK);
             }
         });
@@ -101,15 +105,15 @@ final class RangeReadCall {
 
     private void sendBytes(ByteBuf bytes, long endOffset) {
         if (!sendAccount.tryCharge(bytes.readableBytes())) {
-            throw new RequestException(ErrorReason.OVERLOADED, "the node's budget for unsent responses is exhausted");
+            throw new RequestException(
+                    ErrorReason.OVERLOADED, sendAccount.getBudget().describeExhaustion());
         }
         while (bytes.isReadable()) {
             int length = Math.min(RESPONSE_BYTES, bytes.readableBytes());
             sendResponse(List.of(bytes.readSlice(length)), endOffset);
             nextOffset += length;
-            if (sendAccount.getUnsentBytes() >= MAX_BUFFERED_BYTES) {
+            if (sendAccount.getChargedBytes() >= MAX_BUFFERED_BYTES) {
                 awaitTransmission();
-                sendAccount.recordProgress();
             }
         }
         if (responses.isReady()) {
@@ -129,10 +133,9 @@ final class RangeReadCall {
     /** Ends the call of a stalled client, which frees its read-ahead for others. */
     private void awaitTransmission() {
         CompletableFuture<Boolean> ready = responses.whenReady();
-        if (!scheduler.awaitCompletion(ready, SendBudget.STALL_TIMEOUT)) {
+        if (!scheduler.awaitCompletion(ready, STALL_TIMEOUT)) {
             throw new RequestException(
-                    ErrorReason.OVERLOADED,
-                    "the client received no data for " + SendBudget.STALL_TIMEOUT.toSeconds() + " s");
+                    ErrorReason.OVERLOADED, "the client received no data for " + STALL_TIMEOUT.toSeconds() + " s");
         }
         if (!Futures.getCompleted(ready)) {
             throw new CancellationException("the client cancelled the call");

@@ -1,12 +1,14 @@
 package io.epochstore.server.rpc.read;
 
-import com.google.common.base.Ticker;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.runtime.Scheduler;
-import io.epochstore.server.listener.StreamResetter;
+import io.epochstore.server.listener.CallControl;
+import io.epochstore.server.memory.EvictingBudget;
+import io.epochstore.server.memory.ListenerBudgets;
+import io.epochstore.server.metrics.NodeMetrics;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
@@ -17,7 +19,7 @@ import java.util.concurrent.Semaphore;
 /** Binds {@code Read} and {@code Subscribe}, with a response marshaller that keeps the payloads off the heap. */
 public final class ReadMethods {
     private static final long RANGE_SEND_BYTES = 192 << 20;
-    private static final long SUBSCRIPTION_SEND_BYTES = 64 << 20;
+    private static final long SUBSCRIPTION_SEND_BYTES = 96 << 20;
 
     private ReadMethods() {}
 
@@ -25,14 +27,9 @@ public final class ReadMethods {
     public static List<ServerMethodDefinition<?, ?>> createDefinitions(
             RequestRouter router, MemoryPool memoryPool, Scheduler scheduler) {
         var readPermits = new Semaphore(RangeReadCall.MAX_CONCURRENT_READS);
-        var rangeBudget = new SendBudget(
-                memoryPool.createBudget(RANGE_SEND_BYTES, MemoryPool.Priority.HIGH),
-                /* overdraftBytes= */ 0,
-                Ticker.systemTicker());
-        var subscriptionBudget = new SendBudget(
-                memoryPool.createBudget(SUBSCRIPTION_SEND_BYTES, MemoryPool.Priority.HIGH),
-                /* overdraftBytes= */ SUBSCRIPTION_SEND_BYTES / 2,
-                Ticker.systemTicker());
+        EvictingBudget rangeBudget = createBudget("reads", RANGE_SEND_BYTES, memoryPool, router.getMetrics());
+        EvictingBudget subscriptionBudget =
+                createBudget("subscriptions", SUBSCRIPTION_SEND_BYTES, memoryPool, router.getMetrics());
         ServerCalls.ServerStreamingMethod<ReadRequest, PayloadResponse> read = (request, responses) ->
                 new RangeReadCall(router.restrictToCaller(), scheduler, openAccount(rangeBudget), request, responses)
                         .start(readPermits);
@@ -47,8 +44,18 @@ public final class ReadMethods {
                         ServerCalls.asyncBidiStreamingCall(subscribe)));
     }
 
-    private static SendBudget.Account openAccount(SendBudget budget) {
-        return budget.openAccount(StreamResetter.getCurrent()::resetStream);
+    private static EvictingBudget createBudget(String name, long capacityBytes, MemoryPool pool, NodeMetrics metrics) {
+        var budget = new EvictingBudget(
+                name,
+                pool.createBudget(capacityBytes, MemoryPool.Priority.HIGH),
+                ListenerBudgets.RESPONSE_STALL_TIMEOUT,
+                metrics::getNanoTime);
+        budget.registerMetrics(metrics.getRegistry());
+        return budget;
+    }
+
+    private static EvictingBudget.Account openAccount(EvictingBudget budget) {
+        return CallControl.getCurrent().getMemory().openResponseAccount(budget);
     }
 
     private static <Q> MethodDescriptor<Q, PayloadResponse> replaceResponseMarshaller(

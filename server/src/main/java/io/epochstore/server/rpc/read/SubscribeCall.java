@@ -13,9 +13,9 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscriptionLimit;
 import io.epochstore.protocol.v1.SubscriptionStart;
-import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.RequestException;
-import io.epochstore.server.rpc.call.Calls;
+import io.epochstore.server.listener.CallControl;
+import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,12 +45,23 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
     private static final Logger LOG = LoggerFactory.getLogger(SubscribeCall.class);
     private static final int MAX_SUBSCRIPTIONS = 1 << 17;
     private static final int MAX_BUFFERED_BYTES = 4 << 20;
+
+    /** Bounds one batch of events, which the stream accepts as a whole while it is ready. */
+    private static final int MAX_UNSENT_BYTES = 32 << 20;
+
+    /** The heap of a subscription or a session, here and in its container. */
+    private static final int ITEM_BYTES = 640;
+
     private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
 
     private final RequestRouter router;
     private final ResponseStream<PayloadResponse> responses;
-    private final SendBudget.Account sendAccount;
+    private final EvictingBudget.Account sendAccount;
+    private final CallControl control = CallControl.getCurrent();
     private final AtomicBoolean resumePending = new AtomicBoolean();
+
+    /** The data that awaits the client. The rest of {@code sendAccount} is reserved. Changes under the monitor. */
+    private final AtomicLong unsentBytes = new AtomicLong();
 
     // Guarded by this.
     private final EventBatcher batcher;
@@ -62,6 +74,12 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
     /** The subscriptions that were detached because {@code sendAccount} refused their data. */
     private final Set<Subscription> throttled = new LinkedHashSet<>();
 
+    /** The size of the latest event that {@code sendAccount} refused. */
+    private int refusedBytes;
+
+    /** The peak number of subscriptions and sessions, which stays charged because hash tables do not shrink. */
+    private int chargedItemCount;
+
     private long lastAttachmentId;
     private boolean drainPending;
     private boolean terminated;
@@ -70,7 +88,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
 
     private record Attachment(Subscription subscription, TailSession session) {}
 
-    SubscribeCall(RequestRouter router, SendBudget.Account sendAccount, StreamObserver<PayloadResponse> observer) {
+    SubscribeCall(RequestRouter router, EvictingBudget.Account sendAccount, StreamObserver<PayloadResponse> observer) {
         this.router = router;
         this.sendAccount = sendAccount;
         this.responses = new ResponseStream<>(observer, ResponseStream.READY_WHEN_EMPTY);
@@ -82,16 +100,14 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
 
     @Override
     public synchronized void onNext(SubscribeRequest request) {
-        Status status = Calls.validateBatchSize(request.getStartsCount());
-        if (!status.isOk() || terminated) {
-            responses.finishCall(status);
+        if (terminated) {
             return;
         }
         request.getStartsList().forEach(this::startSubscription);
         request.getLimitsList().forEach(this::raiseLimit);
         request.getCancelledSubscriptionIdsList().forEach(this::removeSubscription);
         batcher.flush();
-        Futures.addListener(responses.whenReady(), responses::requestNext);
+        responses.runWhenReady(responses::requestNext);
     }
 
     @Override
@@ -106,12 +122,12 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
 
     @Override
     public boolean isReady() {
-        if (sendAccount.getUnsentBytes() < MAX_BUFFERED_BYTES) {
+        if (unsentBytes.get() < MAX_BUFFERED_BYTES) {
             return true;
         }
         resumePending.set(true);
         // The stream may have drained before the flag was set.
-        return sendAccount.getUnsentBytes() < MAX_BUFFERED_BYTES;
+        return unsentBytes.get() < MAX_BUFFERED_BYTES;
     }
 
     @Override
@@ -135,7 +151,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
             }
         }
         // An empty stream would count as drained at once, and so retry its throttled subscriptions without a delay.
-        if (!drainPending && sendAccount.getUnsentBytes() > 0) {
+        if (!drainPending && unsentBytes.get() > 0) {
             awaitDrain();
         }
     }
@@ -169,13 +185,23 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
                 return;
             }
             int length = Math.min(ProtocolLimits.MAX_READ_RESPONSE_BYTES, bytes.writerIndex() - index);
-            if (!sendAccount.tryCharge(length)) {
+            if (unsentBytes.get() >= MAX_UNSENT_BYTES || !tryReserve(length)) {
+                refusedBytes = length;
                 throttleSubscription(subscription);
                 return;
             }
+            unsentBytes.addAndGet(length);
             batcher.addData(subscription.id, subscription.nextOffset, bytes.slice(index, length));
             subscription.nextOffset += length;
         }
+    }
+
+    /** Ensures that {@code sendAccount} covers {@code bytes} in addition to the unsent data. */
+    private boolean tryReserve(int bytes) {
+        long missingBytes = Math.max(0, unsentBytes.get() + bytes - sendAccount.getChargedBytes());
+        return control.getMemory().isClientBacklogged()
+                ? sendAccount.tryChargeSpare(missingBytes)
+                : sendAccount.tryCharge(missingBytes);
     }
 
     private void startSubscription(SubscriptionStart start) {
@@ -205,13 +231,25 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
 
     private void throttleSubscription(Subscription subscription) {
         detachSubscription(subscription);
-        if (throttled.isEmpty() && sendAccount.getUnsentBytes() == 0) {
-            RETRY_EXECUTOR.execute(this::reattachThrottled);
+        if (throttled.isEmpty() && unsentBytes.get() == 0) {
+            scheduleRetry();
         }
         throttled.add(subscription);
     }
 
+    private void scheduleRetry() {
+        RETRY_EXECUTOR.execute(() -> control.runOrAbort(this::reattachThrottled));
+    }
+
+    /** Reserves memory first, since each attachment reads the refused event again, possibly from the store. */
     private synchronized void reattachThrottled() {
+        if (throttled.isEmpty() || unsentBytes.get() > 0) {
+            return;
+        }
+        if (!tryReserve(refusedBytes)) {
+            scheduleRetry();
+            return;
+        }
         List<Subscription> due = List.copyOf(throttled);
         throttled.clear();
         due.forEach(this::reattachSubscription);
@@ -224,6 +262,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
                 throw new RequestException(
                         ErrorReason.INVALID_ARGUMENT, "a stream has at most " + MAX_SUBSCRIPTIONS + " subscriptions");
             }
+            chargeItems();
             TailSession session = getSession(subscription.containerId);
             subscription.attachmentId = ++lastAttachmentId;
             attachments.put(subscription.attachmentId, new Attachment(subscription, session));
@@ -232,6 +271,19 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
         } catch (RequestException failure) {
             failSubscription(subscription, router.toError(subscription.containerId, failure));
         }
+    }
+
+    /** Includes the session that the next attachment may open. */
+    private void chargeItems() {
+        int itemCount = subscriptions.size() + sessions.size() + 1;
+        if (itemCount <= chargedItemCount) {
+            return;
+        }
+        if (!control.getMemory().tryChargeState((long) (itemCount - chargedItemCount) * ITEM_BYTES)) {
+            throw new RequestException(
+                    ErrorReason.OVERLOADED, control.getMemory().describeRefusal());
+        }
+        chargedItemCount = itemCount;
     }
 
     /** The session of an earlier instance is not closed: that instance fails its subscriptions as it terminates. */
@@ -267,19 +319,16 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
 
     private void awaitDrain() {
         drainPending = true;
-        CompletableFuture<Boolean> ready = responses.whenReady();
-        Futures.addListener(ready, () -> onDrained(Futures.getCompleted(ready)));
+        responses.runWhenReady(this::onDrained);
     }
 
-    private synchronized void onDrained(boolean callOpen) {
-        if (!callOpen) {
-            return;
-        }
+    private synchronized void onDrained() {
         if (!responses.isReady()) {
             awaitDrain();
             return;
         }
         drainPending = false;
+        unsentBytes.set(0);
         sendAccount.releaseAll();
         reattachThrottled();
         if (resumePending.getAndSet(false)) {
@@ -293,7 +342,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
         sessions.clear();
         attachments.clear();
         throttled.clear();
-        responses.addCloseListener(sendAccount::releaseAll);
+        responses.addCloseListener(sendAccount::close);
     }
 
     private static final class Subscription {

@@ -55,6 +55,17 @@ class ReceivedAppendsTest {
     }
 
     @Test
+    void retainsNoUnknownFieldOfAHeader() {
+        AppendRequest.Builder request =
+                AppendRequest.newBuilder().addAllAppends(HEADERS).setPayload(PAYLOAD);
+        request.getAppendsBuilder(0)
+                .setUnknownFields(
+                        UnknownFieldSet.newBuilder().mergeVarintField(99, 7).build());
+
+        assertParsed(splitIntoFrames(request.build().toByteString(), 16_384));
+    }
+
+    @Test
     void acceptsAStreamWithoutBuffers() {
         assertParsed(
                 new ByteArrayInputStream(HEADER_FIELDS.concat(PAYLOAD_FIELD).toByteArray()));

@@ -1,0 +1,48 @@
+package io.epochstore.server.listener;
+
+import io.epochstore.protocol.UserText;
+import io.epochstore.server.metrics.LogRateLimiter;
+import io.grpc.Grpc;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Counts and logs the calls that a listener refuses with one status code. Thread-safe. */
+final class AccessRefusals {
+    private static final Logger LOG = LoggerFactory.getLogger(AccessRefusals.class);
+
+    private final Status.Code code;
+    private final LongAdder refusalCount = new LongAdder();
+    private final LogRateLimiter logLimiter = new LogRateLimiter(System::nanoTime);
+
+    AccessRefusals(Status.Code code) {
+        this.code = code;
+    }
+
+    /** Records the refusal of {@code call}, and returns its status. */
+    Status recordRefusal(ServerCall<?, ?> call, String reason) {
+        String description = UserText.sanitizeText(reason);
+        refusalCount.increment();
+        if (logLimiter.tryAcquire()) {
+            LOG.warn(
+                    "Refused the credentials of {} from {} with {}: {}; {} such refusals so far",
+                    call.getMethodDescriptor().getFullMethodName(),
+                    call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR),
+                    code,
+                    description,
+                    refusalCount.sum());
+        }
+        return code.toStatus().withDescription(description);
+    }
+
+    void registerMetrics(MeterRegistry registry) {
+        FunctionCounter.builder("epochstore.access.refusals", refusalCount, LongAdder::doubleValue)
+                .description("Calls that were refused for their credentials")
+                .tag("status", code.name())
+                .register(registry);
+    }
+}

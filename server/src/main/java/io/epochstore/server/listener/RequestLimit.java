@@ -1,0 +1,59 @@
+package io.epochstore.server.listener;
+
+import com.google.common.collect.ImmutableMap;
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.health.v1.HealthGrpc;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+
+/** The maximum size of one request of a method, both as transmitted and after decompression. */
+public record RequestLimit(String methodName, int maxBytes) {
+    private static final int MAX_HEALTH_CHECK_BYTES = 1 << 10;
+
+    private static final ImmutableMap<String, Integer> MAX_BYTES_BY_METHOD = ImmutableMap.of(
+            SegmentServiceGrpc.getAppendMethod().getFullMethodName(), ProtocolLimits.MAX_MESSAGE_BYTES,
+            SegmentServiceGrpc.getOpenWriterMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
+            SegmentServiceGrpc.getSubscribeMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
+            HealthGrpc.getCheckMethod().getFullMethodName(), MAX_HEALTH_CHECK_BYTES);
+
+    public static RequestLimit forMethod(MethodDescriptor<?, ?> method) {
+        String name = method.getFullMethodName();
+        return new RequestLimit(
+                name,
+                Objects.requireNonNullElse(MAX_BYTES_BY_METHOD.get(name), ProtocolLimits.MAX_SIMPLE_REQUEST_BYTES));
+    }
+
+    /** Returns the bytes of {@code request}, or throws {@code INVALID_ARGUMENT} as soon as they exceed the limit. */
+    public byte[] readRequest(InputStream request) {
+        byte[] bytes;
+        try {
+            bytes = request.readNBytes(maxBytes + 1);
+        } catch (IOException failure) {
+            throw toMalformedStatus(failure).asRuntimeException();
+        } catch (StatusRuntimeException failure) {
+            // gRPC's decompressor reports the maximum message size with a status that clients would retry.
+            throw failure.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED
+                    ? createRefusal().asRuntimeException()
+                    : failure;
+        }
+        if (bytes.length > maxBytes) {
+            throw createRefusal().asRuntimeException();
+        }
+        return bytes;
+    }
+
+    Status createRefusal() {
+        return Status.INVALID_ARGUMENT.withDescription(
+                "the request exceeds the limit of " + maxBytes + " bytes for " + methodName);
+    }
+
+    Status toMalformedStatus(IOException failure) {
+        return Status.INVALID_ARGUMENT.withDescription(
+                "malformed request for " + methodName + ": " + failure.getMessage());
+    }
+}

@@ -1,0 +1,70 @@
+package io.epochstore.server.memory;
+
+import io.epochstore.server.memory.EvictingBudget.Account;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The charges of one client connection, on any transport. Thread-safe. */
+public final class ConnectionMemory {
+    /** A TLS session, a partly received record and frame, and the protocol's tables. */
+    private static final int CONNECTION_BYTES = 64 << 10;
+
+    private final ListenerBudgets budgets;
+    private final Account anonymousAccount;
+    private final Account callAccount;
+
+    /** Guarded by this. */
+    private boolean authorized;
+
+    /** {@code evictor} must start to close the connection, and must not lock. */
+    public ConnectionMemory(ListenerBudgets budgets, Runnable evictor) {
+        this.budgets = budgets;
+        this.anonymousAccount = budgets.anonymous().openAccount(evictor);
+        this.callAccount = budgets.calls().openAccount(evictor);
+    }
+
+    /** Charges the connection itself. From its first authorized call, only the limit on connections bounds it. */
+    public boolean tryOpen() {
+        return anonymousAccount.tryCharge(CONNECTION_BYTES);
+    }
+
+    public synchronized boolean isAuthorized() {
+        return authorized;
+    }
+
+    public Account getAnonymousAccount() {
+        return anonymousAccount;
+    }
+
+    /**
+     * Charges a call that is not yet authorized, or returns empty if the budget refuses it.
+     *
+     * @param evictor receives an error message; must start to end the call, and must not lock
+     */
+    public Optional<CallMemory> tryOpenCall(long callBytes, Consumer<String> evictor) {
+        return anonymousAccount.tryCharge(callBytes)
+                ? Optional.of(new CallMemory(this, callBytes, evictor))
+                : Optional.empty();
+    }
+
+    /** Idempotent. The transport also closes each call. */
+    public void close() {
+        anonymousAccount.close();
+        callAccount.close();
+    }
+
+    ListenerBudgets getBudgets() {
+        return budgets;
+    }
+
+    Account getCallAccount() {
+        return callAccount;
+    }
+
+    synchronized void markAuthorized() {
+        if (!authorized) {
+            authorized = true;
+            anonymousAccount.release(CONNECTION_BYTES);
+        }
+    }
+}

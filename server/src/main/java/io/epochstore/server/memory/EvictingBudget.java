@@ -1,0 +1,235 @@
+package io.epochstore.server.memory;
+
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.server.metrics.LogRateLimiter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node-wide budget for memory whose release depends on clients. Thread-safe.
+ *
+ * <p>A charge that does not fit evicts the largest stalled accounts. It is refused only if none is stalled, or if its own
+ * account is the largest of them. Large accounts leave a reserve free, so that small calls need not wait for a stall timeout.
+ */
+public final class EvictingBudget {
+    private static final Logger LOG = LoggerFactory.getLogger(EvictingBudget.class);
+
+    private static final int RESERVE_DIVISOR = 8;
+
+    /** An account of up to one part in this many of the capacity may use the reserve. */
+    private static final int SMALL_ACCOUNT_DIVISOR = 256;
+
+    /** Progress is a transfer of one part in this many of an account, so that single bytes cannot retain megabytes. */
+    private static final int PROGRESS_DIVISOR = 32;
+
+    private final String name;
+    private final MemoryBudget memory;
+    private final long stallTimeoutNanos;
+    private final LongSupplier nanoClock;
+    private final LogRateLimiter logLimiter;
+    private final LongAdder evictionCount = new LongAdder();
+    private final LongAdder refusalCount = new LongAdder();
+
+    /** The accounts with a charge, least recent progress first. Guarded by this, like the fields of all accounts. */
+    private final SequencedSet<Account> chargedAccounts = new LinkedHashSet<>();
+
+    /** With a {@code stallTimeout} of zero, the largest account is evicted regardless of its progress. */
+    public EvictingBudget(String name, MemoryBudget memory, Duration stallTimeout, LongSupplier nanoClock) {
+        this.name = name;
+        this.memory = memory;
+        this.stallTimeoutNanos = stallTimeout.toNanos();
+        this.nanoClock = nanoClock;
+        this.logLimiter = new LogRateLimiter(nanoClock);
+    }
+
+    /** {@code evictor} must start to free the account's memory. It runs in another account's charge, so it must not lock. */
+    public Account openAccount(Runnable evictor) {
+        return new Account(evictor);
+    }
+
+    /** Returns the error message for an eviction or a refusal. */
+    public String describeExhaustion() {
+        return "the node's %s budget of %s bytes is exhausted".formatted(name, memory.getCapacityBytes());
+    }
+
+    public void registerMetrics(MeterRegistry registry) {
+        Gauge.builder("epochstore.client.memory.used", memory::getUsedBytes)
+                .description("Memory that is charged to connections and calls")
+                .baseUnit("bytes")
+                .tag("budget", name)
+                .register(registry);
+        FunctionCounter.builder("epochstore.client.memory.evictions", evictionCount, LongAdder::doubleValue)
+                .description("Connections and calls that were ended because another needed their memory")
+                .tag("budget", name)
+                .register(registry);
+        FunctionCounter.builder("epochstore.client.memory.refusals", refusalCount, LongAdder::doubleValue)
+                .description("Charges that a full budget refused")
+                .tag("budget", name)
+                .register(registry);
+    }
+
+    /** Returns the usage of the budget up to which an account may grow to {@code accountBytes}. */
+    private long computeLimitBytes(long accountBytes) {
+        long capacityBytes = memory.getCapacityBytes();
+        boolean small = accountBytes <= capacityBytes / SMALL_ACCOUNT_DIVISOR;
+        return small ? capacityBytes : capacityBytes - capacityBytes / RESERVE_DIVISOR;
+    }
+
+    /** Sizes are compared by their power of two, so that of similar accounts the one that stalled first is selected. */
+    private synchronized @Nullable Account findLargestStalledAccount() {
+        long nowNanos = nanoClock.getAsLong();
+        Account largest = null;
+        for (Account account : chargedAccounts) {
+            if (nowNanos - account.progressNanos < stallTimeoutNanos) {
+                break;
+            }
+            if (largest == null || Long.highestOneBit(account.chargedBytes) > largest.chargedBytes) {
+                largest = account;
+            }
+        }
+        return largest;
+    }
+
+    /** The part of the budget that one connection or call holds. */
+    public final class Account {
+        private final Runnable evictor;
+        private volatile long chargedBytes;
+        private long progressNanos;
+        private long transferredBytes;
+        private boolean closed;
+
+        private Account(Runnable evictor) {
+            this.evictor = evictor;
+        }
+
+        public long getChargedBytes() {
+            return chargedBytes;
+        }
+
+        public EvictingBudget getBudget() {
+            return EvictingBudget.this;
+        }
+
+        /** Returns false if {@code bytes} do not fit even after evictions, or if the account is closed. */
+        public boolean tryCharge(long bytes) {
+            while (true) {
+                Account victim;
+                synchronized (EvictingBudget.this) {
+                    if (closed) {
+                        return false;
+                    }
+                    if (bytes == 0 || tryAcquire(bytes, computeLimitBytes(chargedBytes + bytes))) {
+                        return true;
+                    }
+                    victim = findLargestStalledAccount();
+                }
+                if (victim == null || victim.equals(this)) {
+                    refusalCount.increment();
+                    return false;
+                }
+                victim.evict();
+            }
+        }
+
+        /** Charges {@code bytes} that are likely to stall. They evict nothing, and leave a third of the budget free. */
+        public boolean tryChargeSpare(long bytes) {
+            synchronized (EvictingBudget.this) {
+                return !closed && (bytes == 0 || tryAcquire(bytes, memory.getCapacityBytes() * 2 / 3));
+            }
+        }
+
+        /** Charges or releases the difference to {@code totalBytes}. Must not run concurrently with another charge. */
+        public boolean tryResize(long totalBytes) {
+            long missingBytes = totalBytes - chargedBytes;
+            if (missingBytes < 0) {
+                release(-missingBytes);
+            }
+            return missingBytes <= 0 || tryCharge(missingBytes);
+        }
+
+        /** Records that the client has sent or received {@code bytes}. */
+        public void recordTransfer(long bytes) {
+            if (chargedBytes == 0) {
+                return;
+            }
+            synchronized (EvictingBudget.this) {
+                transferredBytes += bytes;
+                if (chargedBytes > 0 && transferredBytes >= chargedBytes / PROGRESS_DIVISOR) {
+                    recordProgress();
+                }
+            }
+        }
+
+        /** Releases up to {@code bytes}, since an eviction may have released them already. */
+        public void release(long bytes) {
+            long releasedBytes;
+            synchronized (EvictingBudget.this) {
+                releasedBytes = Math.min(bytes, chargedBytes);
+                setChargedBytes(chargedBytes - releasedBytes);
+            }
+            // This resumes the waiters of the whole pool, so the monitor must not be held.
+            if (releasedBytes > 0) {
+                memory.release(releasedBytes);
+            }
+        }
+
+        public void releaseAll() {
+            release(Long.MAX_VALUE);
+        }
+
+        /** Releases everything, and refuses later charges. Idempotent. */
+        public void close() {
+            synchronized (EvictingBudget.this) {
+                closed = true;
+            }
+            releaseAll();
+        }
+
+        private boolean tryAcquire(long bytes, long limitBytes) {
+            if (memory.getUsedBytes() + bytes > limitBytes || !memory.tryAcquire(bytes, 0)) {
+                return false;
+            }
+            if (chargedBytes == 0) {
+                recordProgress();
+            }
+            setChargedBytes(chargedBytes + bytes);
+            return true;
+        }
+
+        private void setChargedBytes(long bytes) {
+            chargedBytes = bytes;
+            if (bytes == 0) {
+                chargedAccounts.remove(this);
+            }
+        }
+
+        private void recordProgress() {
+            progressNanos = nanoClock.getAsLong();
+            transferredBytes = 0;
+            chargedAccounts.addLast(this);
+        }
+
+        private void evict() {
+            long evictedBytes = chargedBytes;
+            close();
+            evictor.run();
+            evictionCount.increment();
+            if (logLimiter.tryAcquire()) {
+                LOG.warn(
+                        "Evicted a client that held {} bytes, because {}; {} evictions so far",
+                        evictedBytes,
+                        describeExhaustion(),
+                        evictionCount.sum());
+            }
+        }
+    }
+}

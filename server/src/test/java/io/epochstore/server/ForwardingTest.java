@@ -1,0 +1,146 @@
+package io.epochstore.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.AdminResponse;
+import io.epochstore.protocol.v1.AdminServiceGrpc;
+import io.epochstore.protocol.v1.AppendHeader;
+import io.epochstore.protocol.v1.AppendReply;
+import io.epochstore.protocol.v1.AppendRequest;
+import io.epochstore.protocol.v1.GetNodeStatusRequest;
+import io.epochstore.protocol.v1.OpenWriterItem;
+import io.epochstore.protocol.v1.OpenWriterRequest;
+import io.epochstore.protocol.v1.ReadRequest;
+import io.epochstore.protocol.v1.RunMaintenanceRequest;
+import io.epochstore.protocol.v1.SealSegmentRequest;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.protocol.v1.SubscribeRequest;
+import io.epochstore.protocol.v1.SubscriptionStart;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Calls the owner of container 0 through the other node of a cluster. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ForwardingTest {
+    private static TestCluster cluster;
+    private static ManagedChannel channel;
+    private static SegmentServiceGrpc.SegmentServiceBlockingV2Stub segments;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestCluster(directory, 2);
+        cluster.getClient().getAdmin().moveContainer(0, "node-0").join();
+        var headers = new Metadata();
+        headers.put(Routing.FORWARD_TO_HEADER, "node-0");
+        channel = NettyChannelBuilder.forTarget(cluster.getNode("node-1").getAddress())
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
+                .usePlaintext()
+                .build();
+        segments = SegmentServiceGrpc.newBlockingV2Stub(channel);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        channel.shutdownNow();
+        cluster.close();
+    }
+
+    @Test
+    void relaysAppendsReadsAndSubscriptionsOfTheLargestSize() throws Exception {
+        long segmentId = cluster.createSegment(0);
+        ByteString expected = appendRandomPayloads(segmentId);
+        assertThat(segments.sealSegment(SealSegmentRequest.newBuilder()
+                                .setSegmentId(segmentId)
+                                .build())
+                        .getSegment()
+                        .getLength())
+                .isEqualTo(expected.size());
+
+        var read =
+                segments.read(ReadRequest.newBuilder().setSegmentId(segmentId).build());
+        ByteString readBytes = ByteString.EMPTY;
+        while (read.hasNext()) {
+            readBytes = readBytes.concat(read.read().getData());
+        }
+        assertThat(readBytes.toByteArray()).isEqualTo(expected.toByteArray());
+
+        var subscription = segments.subscribe();
+        subscription.write(SubscribeRequest.newBuilder()
+                .addStarts(
+                        SubscriptionStart.newBuilder().setSegmentId(segmentId).setLimitOffset(Long.MAX_VALUE))
+                .build());
+        ByteString deliveredBytes = ByteString.EMPTY;
+        while (deliveredBytes.size() < expected.size()) {
+            deliveredBytes = deliveredBytes.concat(subscription.read().getPayload());
+        }
+        assertThat(deliveredBytes.toByteArray()).isEqualTo(expected.toByteArray());
+        subscription.halfClose();
+    }
+
+    @Test
+    void relaysTheStatusOfTheOwner() throws Exception {
+        var call = segments.append();
+        call.write(AppendRequest.newBuilder()
+                .addAppends(AppendHeader.newBuilder().setLength(1))
+                .build());
+
+        assertThatThrownBy(call::read).hasMessageStartingWith("INVALID_ARGUMENT: the append lengths total");
+    }
+
+    @Test
+    void relaysMaintenanceButNoOtherAdminCall() throws Exception {
+        var admin = AdminServiceGrpc.newBlockingV2Stub(channel);
+        RunMaintenanceRequest request = RunMaintenanceRequest.newBuilder()
+                .setTask(RunMaintenanceRequest.Task.COMPACT)
+                .build();
+
+        assertThat(admin.runMaintenance(request)).isEqualTo(AdminResponse.getDefaultInstance());
+        assertThat(admin.getNodeStatus(GetNodeStatusRequest.getDefaultInstance())
+                        .getNodeId())
+                .isEqualTo("node-1");
+    }
+
+    private static ByteString appendRandomPayloads(long segmentId) throws Exception {
+        OpenWriterRequest open = OpenWriterRequest.newBuilder()
+                .addWriters(OpenWriterItem.newBuilder().setSegmentId(segmentId))
+                .build();
+        AppendHeader.Builder header = AppendHeader.newBuilder()
+                .setSegmentId(segmentId)
+                .setGeneration(segments.openWriter(open).getReplies(0).getGeneration());
+        var call = segments.append();
+        ByteString appendedBytes = ByteString.EMPTY;
+        for (int length : new int[] {ProtocolLimits.MAX_APPEND_BYTES, 1, 100_000}) {
+            byte[] payload = new byte[length];
+            new Random(length).nextBytes(payload);
+            header.setSequence(header.getSequence() + 1)
+                    .setLength(length)
+                    .setCrc32C(Hashing.crc32c().hashBytes(payload).asInt());
+            call.write(AppendRequest.newBuilder()
+                    .addAppends(header)
+                    .setPayload(ByteString.copyFrom(payload))
+                    .build());
+            appendedBytes = appendedBytes.concat(ByteString.copyFrom(payload));
+        }
+        call.halfClose();
+        while (call.hasNext()) {
+            assertThat(call.read().getRepliesList()).noneMatch(AppendReply::hasError);
+        }
+        return appendedBytes;
+    }
+}

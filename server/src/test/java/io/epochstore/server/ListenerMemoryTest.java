@@ -1,0 +1,273 @@
+package io.epochstore.server;
+
+import static io.epochstore.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.epochstore.protocol.v1.AppendRequest;
+import io.epochstore.protocol.v1.AppendResponse;
+import io.epochstore.protocol.v1.FindOffsetRequest;
+import io.epochstore.protocol.v1.FindOffsetResponse;
+import io.epochstore.protocol.v1.PingRequest;
+import io.epochstore.protocol.v1.PingResponse;
+import io.epochstore.protocol.v1.ReadRequest;
+import io.epochstore.protocol.v1.ReadResponse;
+import io.epochstore.protocol.v1.SealSegmentRequest;
+import io.epochstore.protocol.v1.SegmentResponse;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.protocol.v1.SubscribeRequest;
+import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.server.listener.CallControl;
+import io.epochstore.server.listener.ListenerLimits;
+import io.epochstore.server.rpc.call.Calls;
+import io.epochstore.server.security.ListenerSecurity;
+import io.grpc.ManagedChannel;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Clients that stall, next to one that must still be served. Each test also checks that every charge is released. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ListenerMemoryTest {
+    private static final int MAX_CONNECTIONS = 1100;
+    private static final long REQUEST_BUDGET_BYTES = 192 << 20;
+
+    private final TestListener listener =
+            new TestListener(ListenerSecurity.NONE, new ListenerLimits(MAX_CONNECTIONS, 4096), new MockService());
+    private final ManagedChannel channel = NettyChannelBuilder.forTarget(listener.getAddress())
+            .flowControlWindow(64 << 10)
+            .usePlaintext()
+            .build();
+    private final SegmentServiceGrpc.SegmentServiceBlockingV2Stub segments =
+            SegmentServiceGrpc.newBlockingV2Stub(channel);
+    private final List<RawConnection> connections = new ArrayList<>();
+
+    @AfterEach
+    void closeClients() throws IOException {
+        channel.shutdownNow();
+        for (RawConnection connection : connections) {
+            connection.close();
+        }
+        listener.close();
+    }
+
+    @Test
+    void appendEvictsClientsThatStoppedWithinTheirRequests() throws Exception {
+        for (int index = 0; index < 40; index++) {
+            RawConnection connection = openConnection();
+            connection.startCall(SegmentServiceGrpc.getAppendMethod());
+            connection.sendPartialRequest(16 << 20, 4200 << 10);
+        }
+        waitUntil("the budget has less than 4 MiB left", () -> listener.getChargedBytes("requests") > 165 << 20);
+        Thread.sleep(600); // Exceeds the stall timeout.
+
+        var call = segments.append();
+        call.write(AppendRequest.newBuilder()
+                .setPayload(ByteString.copyFrom(new byte[4 << 20]))
+                .build());
+
+        assertThat(call.read()).isEqualTo(AppendResponse.getDefaultInstance());
+        assertThat(listener.getEvictionCount("requests")).isOne();
+    }
+
+    @Test
+    void unreadStreamsStayWithinTheRequestBudget() throws Exception {
+        for (int index = 0; index < 60; index++) {
+            RawConnection connection = openConnection();
+            connection.startCall(SegmentServiceGrpc.getSubscribeMethod());
+            for (int count = 0; count < 7; count++) {
+                connection.sendPartialRequest(1 << 20, 1 << 20);
+            }
+        }
+
+        waitUntil("the budget is full", () -> listener.getChargedBytes("requests") > 128 << 20);
+        assertThat(listener.getAllocatedBytes()).isLessThan(REQUEST_BUDGET_BYTES);
+        assertServesPing();
+    }
+
+    @Test
+    void oversizedHealthChecksAreRefusedBeforeTheyAreBuffered() throws Exception {
+        for (int index = 0; index < 32; index++) {
+            RawConnection connection = openConnection();
+            connection.startCall(HealthGrpc.getCheckMethod());
+            connection.sendPartialRequest(5 << 20, 4 << 20);
+        }
+
+        assertServesPing();
+        assertThat(listener.getChargedBytes("requests")).isZero();
+        waitUntil("the socket buffers are released", () -> listener.getAllocatedBytes() < 4 << 20);
+    }
+
+    @Test
+    void incompleteFrameDoesNotRetainItsSocketBuffer() throws Exception {
+        byte unknownType = 0x7F;
+        ByteString frames = repeatBytes(RawConnection.encodeFrame(unknownType, 0, 0, new byte[16_000]), 200);
+        for (int index = 0; index < 40; index++) {
+            openConnection().sendBytes(frames.substring(0, frames.size() - 1).toByteArray());
+        }
+
+        assertServesPing();
+        waitUntil("each connection retains under 80 KiB", () -> listener.getAllocatedBytes() < 40 * (80 << 10));
+    }
+
+    @Test
+    void idleCallsEvictTheirOwnConnections() throws Exception {
+        var call = segments.append();
+        call.write(AppendRequest.getDefaultInstance());
+        assertThat(call.read()).isNotNull();
+        for (int index = 0; index < 8; index++) {
+            RawConnection connection = openConnection();
+            for (int count = 0; count < 4000; count++) {
+                connection.startCall(SegmentServiceGrpc.getAppendMethod());
+            }
+            long expectedBytes = Math.min(index + 1, 5) * 4000L * 3400;
+            waitUntil("the calls are charged", () -> listener.getChargedBytes("calls") > expectedBytes);
+        }
+
+        waitUntil("a connection is evicted", () -> listener.getEvictionCount("calls") > 0);
+        call.write(AppendRequest.getDefaultInstance());
+        assertThat(call.read()).isNotNull();
+    }
+
+    @Test
+    void connectionsWithoutCallsDoNotExcludeANewClient() throws Exception {
+        for (int index = 0; index < 1050; index++) {
+            openConnection();
+        }
+
+        waitUntil("the oldest connections are evicted", () -> listener.getEvictionCount("anonymous") >= 26);
+        assertServesPing();
+    }
+
+    @Test
+    void newConnectionReplacesOneWithoutCallsAtTheLimit() throws Exception {
+        try (var limited = new TestListener(ListenerSecurity.NONE, new ListenerLimits(1, 1), new MockService());
+                var _ = new RawConnection(limited.getPort())) {
+            ManagedChannel second = NettyChannelBuilder.forTarget(limited.getAddress())
+                    .usePlaintext()
+                    .build();
+            assertThat(SegmentServiceGrpc.newBlockingV2Stub(second)
+                            .withWaitForReady()
+                            .ping(PingRequest.getDefaultInstance()))
+                    .isNotNull();
+            second.shutdownNow();
+        }
+    }
+
+    @Test
+    void connectionThatDoesNotReadAcknowledgementsIsClosed() throws Exception {
+        RawConnection connection = openConnection();
+        byte[] frames = repeatBytes(RawConnection.encodeFrame(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]), 1000)
+                .toByteArray();
+
+        assertThatThrownBy(() -> {
+                    for (int count = 0; count < 100_000; count++) {
+                        connection.sendBytes(frames);
+                    }
+                })
+                .isInstanceOf(IOException.class);
+        assertServesPing();
+    }
+
+    @Test
+    void unsentResponsesStayWithinTheResponseBudget() throws Exception {
+        assertServesPing(); // A blocking stub starts a call at once only on a connected channel.
+        for (int index = 0; index < 200; index++) {
+            var _ = segments.read(ReadRequest.getDefaultInstance());
+        }
+
+        assertServesPing();
+        assertThat(listener.getChargedBytes("responses")).isGreaterThan(50 << 20);
+        assertThat(listener.getAllocatedBytes()).isLessThan(66 << 20);
+    }
+
+    @Test
+    void exceptionInAHandlerOrItsTaskEndsTheCall() {
+        assertThatThrownBy(() -> segments.sealSegment(SealSegmentRequest.getDefaultInstance()))
+                .hasMessageStartingWith("INTERNAL: the call failed with java.lang.IllegalStateException");
+        assertThatThrownBy(() -> segments.findOffset(FindOffsetRequest.getDefaultInstance()))
+                .hasMessageStartingWith("INTERNAL: the call failed with java.lang.IllegalStateException");
+    }
+
+    private void assertServesPing() throws Exception {
+        assertThat(segments.ping(PingRequest.getDefaultInstance())).isEqualTo(PingResponse.getDefaultInstance());
+    }
+
+    @CanIgnoreReturnValue
+    private RawConnection openConnection() throws IOException {
+        connections.add(new RawConnection(listener.getPort()));
+        return connections.getLast();
+    }
+
+    private static ByteString repeatBytes(byte[] bytes, int count) {
+        return ByteString.copyFrom(Collections.nCopies(count, ByteString.copyFrom(bytes)));
+    }
+
+    /** Answers each append, reads no subscribe request, and sends 1 MiB for a read. */
+    private static final class MockService extends SegmentServiceGrpc.SegmentServiceImplBase {
+        private static final ReadResponse LARGE_RESPONSE = ReadResponse.newBuilder()
+                .setData(ByteString.copyFrom(new byte[1 << 20]))
+                .build();
+
+        @Override
+        public void ping(PingRequest request, StreamObserver<PingResponse> responses) {
+            Calls.completeCall(responses, PingResponse.getDefaultInstance());
+        }
+
+        @Override
+        public StreamObserver<AppendRequest> append(StreamObserver<AppendResponse> responses) {
+            return new RequestObserver<>(() -> responses.onNext(AppendResponse.getDefaultInstance()));
+        }
+
+        @Override
+        public StreamObserver<SubscribeRequest> subscribe(StreamObserver<SubscribeResponse> responses) {
+            ((ServerCallStreamObserver<SubscribeResponse>) responses).disableAutoRequest();
+            return new RequestObserver<>(() -> {});
+        }
+
+        @Override
+        public void read(ReadRequest request, StreamObserver<ReadResponse> responses) {
+            Calls.completeCall(responses, LARGE_RESPONSE);
+        }
+
+        @Override
+        public void sealSegment(SealSegmentRequest request, StreamObserver<SegmentResponse> responses) {
+            throwDefect();
+        }
+
+        @Override
+        public void findOffset(FindOffsetRequest request, StreamObserver<FindOffsetResponse> responses) {
+            CallControl control = CallControl.getCurrent();
+            var _ = CompletableFuture.runAsync(() -> control.runOrAbort(MockService::throwDefect));
+        }
+
+        private static void throwDefect() {
+            throw new IllegalStateException("expected by the test");
+        }
+    }
+
+    private record RequestObserver<T>(Runnable onRequest) implements StreamObserver<T> {
+        @Override
+        public void onNext(T request) {
+            onRequest.run();
+        }
+
+        @Override
+        public void onError(Throwable cancellation) {}
+
+        @Override
+        public void onCompleted() {}
+    }
+}

@@ -1,0 +1,76 @@
+package io.epochstore.server;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.grpc.MethodDescriptor;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** A plaintext HTTP/2 client that never reads, and that can stop at any byte of a request. */
+final class RawConnection implements AutoCloseable {
+    private static final int MAX_FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
+
+    private final Socket socket;
+    private int streamId = -1;
+
+    RawConnection(int port) throws IOException {
+        socket = new Socket(TestListener.HOST, port);
+        sendBytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
+        sendBytes(encodeFrame(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]));
+        sendBytes(encodeFrame(Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0, new byte[0]));
+    }
+
+    static byte[] encodeFrame(byte type, int flags, int streamId, byte[] payload) {
+        return ByteBuffer.allocate(Http2CodecUtil.FRAME_HEADER_LENGTH + payload.length)
+                .putInt((payload.length << Byte.SIZE) | Byte.toUnsignedInt(type))
+                .put((byte) flags)
+                .putInt(streamId)
+                .put(payload)
+                .array();
+    }
+
+    void startCall(MethodDescriptor<?, ?> method) throws IOException {
+        var block = new ByteArrayOutputStream();
+        for (List<String> field : List.of(
+                List.of(":method", "POST"),
+                List.of(":scheme", "http"),
+                List.of(":path", "/" + method.getFullMethodName()),
+                List.of("content-type", "application/grpc"),
+                List.of("te", "trailers"))) {
+            block.write(0); // An HPACK literal without indexing.
+            for (String text : field) {
+                block.write(text.length());
+                block.writeBytes(text.getBytes(US_ASCII));
+            }
+        }
+        streamId += 2;
+        sendBytes(encodeFrame(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, streamId, block.toByteArray()));
+    }
+
+    /** Sends the first {@code sentBytes} of a message of {@code declaredBytes} on the latest call. */
+    void sendPartialRequest(int declaredBytes, int sentBytes) throws IOException {
+        sendData(ByteBuffer.allocate(5).putInt(1, declaredBytes).array());
+        for (int offset = 0; offset < sentBytes; offset += MAX_FRAME_BYTES) {
+            sendData(new byte[Math.min(MAX_FRAME_BYTES, sentBytes - offset)]);
+        }
+    }
+
+    void sendBytes(byte[] bytes) throws IOException {
+        socket.getOutputStream().write(bytes);
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+
+    private void sendData(byte[] payload) throws IOException {
+        sendBytes(encodeFrame(Http2FrameTypes.DATA, 0, streamId, payload));
+    }
+}

@@ -1,0 +1,114 @@
+package io.epochstore.server.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.server.memory.EvictingBudget.Account;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Large accounts can use 7,168 of the 8,192 bytes, and an account of up to 32 bytes is small. */
+class EvictingBudgetTest {
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+
+    private final MemoryBudget memory = MemoryBudget.createStandalone(8192);
+    private final List<String> evictedNames = new ArrayList<>();
+    private long nowNanos;
+    private EvictingBudget budget = new EvictingBudget("test", memory, STALL_TIMEOUT, () -> nowNanos);
+
+    @Test
+    void evictsOnlyTheLargestStalledAccount() {
+        openAccount("small", 500);
+        Account stalled = openAccount("stalled", 2000);
+        Account active = openAccount("active", 4600);
+        Account waiting = openAccount("waiting", 0);
+
+        nowNanos += STALL_TIMEOUT.toNanos() - 1;
+        active.recordTransfer(200);
+        assertThat(waiting.tryCharge(1000)).isFalse();
+        assertThat(evictedNames).isEmpty();
+
+        nowNanos++;
+        assertThat(waiting.tryCharge(1000)).isTrue();
+        assertThat(evictedNames).containsExactly("stalled");
+        assertThat(stalled.tryCharge(1)).isFalse();
+        stalled.release(2000);
+        assertThat(memory.getUsedBytes()).isEqualTo(6100);
+    }
+
+    @Test
+    void singleBytesAreNoProgress() {
+        Account slow = openAccount("slow", 7000);
+        for (int step = 0; step < 10; step++) {
+            nowNanos += STALL_TIMEOUT.toNanos() / 10;
+            slow.recordTransfer(1);
+            assertThat(slow.tryCharge(1)).isTrue();
+        }
+
+        openAccount("next", 1000);
+
+        assertThat(evictedNames).containsExactly("slow");
+    }
+
+    @Test
+    void smallAccountsUseTheReserveUpToTheCapacity() {
+        assertThat(openAccount("large", 7168).tryCharge(1)).isFalse();
+        for (int index = 0; index < 32; index++) {
+            openAccount("small", 32);
+        }
+
+        assertThat(openAccount("next", 0).tryCharge(1)).isFalse();
+        assertThat(evictedNames).isEmpty();
+    }
+
+    @Test
+    void spareChargesEvictNothingAndLeaveAThirdFree() {
+        openAccount("stalled", 5000);
+        nowNanos += STALL_TIMEOUT.toNanos();
+        Account backlogged = openAccount("backlogged", 0);
+
+        assertThat(backlogged.tryChargeSpare(461)).isTrue();
+        assertThat(backlogged.tryChargeSpare(1)).isFalse();
+        assertThat(evictedNames).isEmpty();
+    }
+
+    @Test
+    void idleTimeWithoutAChargeIsNoStall() {
+        Account idle = openAccount("idle", 1);
+        idle.releaseAll();
+        nowNanos += STALL_TIMEOUT.toNanos();
+        assertThat(idle.tryCharge(7000)).isTrue();
+
+        assertThat(openAccount("next", 0).tryCharge(1000)).isFalse();
+    }
+
+    @Test
+    void withoutTimeoutTheLargestAccountIsRefusedOrEvicted() {
+        budget = new EvictingBudget("test", memory, Duration.ZERO, () -> nowNanos);
+        Account smaller = openAccount("smaller", 2000);
+
+        assertThat(openAccount("largest", 5000).tryCharge(500)).isFalse();
+        assertThat(evictedNames).isEmpty();
+        assertThat(smaller.tryCharge(500)).isTrue();
+        assertThat(evictedNames).containsExactly("largest");
+    }
+
+    @Test
+    void evictsTheOldestOfSimilarAccounts() {
+        budget = new EvictingBudget("test", memory, Duration.ZERO, () -> nowNanos);
+        openAccount("oldest", 3500);
+
+        assertThat(openAccount("newest", 3600).tryCharge(100)).isTrue();
+        assertThat(evictedNames).containsExactly("oldest");
+    }
+
+    @CanIgnoreReturnValue
+    private Account openAccount(String name, long chargedBytes) {
+        Account account = budget.openAccount(() -> evictedNames.add(name));
+        assertThat(account.tryCharge(chargedBytes)).isTrue();
+        return account;
+    }
+}
