@@ -14,6 +14,7 @@ import io.epochstore.cli.output.StandardOutput;
 import io.epochstore.cli.store.ExportCommand;
 import io.epochstore.cli.store.FsckCommand;
 import io.epochstore.cli.store.InspectCommand;
+import io.epochstore.cli.store.RepairCommand;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine;
@@ -35,6 +36,7 @@ public final class Main {
             ZooKeeperCommand.class,
             TrainCommand.class,
             FsckCommand.class,
+            RepairCommand.class,
             InspectCommand.class,
             ExportCommand.class,
             DevCommand.class,

@@ -33,7 +33,8 @@ class ArchitectureTest {
             List.of("command", "query", "tail", "maintenance"),
             List.of("compaction", "gc"),
             List.of("retention", "audit", "inspect"),
-            List.of("container", "fsck"));
+            List.of("container", "fsck"),
+            List.of("repair"));
 
     /** Calls that the simulator cannot control. */
     private static final Pattern NONDETERMINISTIC_CALL = Pattern.compile(String.join(

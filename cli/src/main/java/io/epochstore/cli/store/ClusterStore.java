@@ -4,6 +4,7 @@ import io.epochstore.cli.config.StoreOption;
 import io.epochstore.core.inspect.StoredSegment;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.Rereader;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.protocol.Routing;
@@ -38,7 +39,10 @@ record ClusterStore(S3Stores stores, ObjectStore objects, ClusterRecord cluster,
 
     StoredSegment openSegment(String name) {
         int containerId = Routing.getContainerOfName(name, cluster.containerCount());
-        return new StoredSegment(new ContainerStore(objects, cluster.clusterId(), containerId), environment, name);
+        return new StoredSegment(
+                new ContainerStore(objects, cluster.clusterId(), containerId, Rereader.withBackoff(environment)),
+                environment,
+                name);
     }
 
     @Override

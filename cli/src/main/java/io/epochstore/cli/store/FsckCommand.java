@@ -8,9 +8,9 @@ import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.core.fsck.Fsck;
 import io.epochstore.core.fsck.FsckOptions;
 import io.epochstore.core.fsck.FsckReport;
-import io.epochstore.core.fsck.Problem;
 import io.epochstore.core.layout.ClusterRecord;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,46 +32,26 @@ public final class FsckCommand implements Callable<Integer> {
     @Mixin
     private StoreOption store;
 
-    @Option(
-            names = "--payload-fraction",
-            defaultValue = "1",
-            paramLabel = "F",
-            description = "The share of chunks whose payload is read and verified.")
-    private double payloadFraction;
-
-    @Option(
-            names = "--first-epoch",
-            defaultValue = "1",
-            paramLabel = "N",
-            description = "Do not list the objects of earlier epochs.")
-    private long firstEpoch;
-
-    @Option(
-            names = "--history-fraction",
-            defaultValue = "1",
-            paramLabel = "F",
-            description = "The share of segment chunks before --first-epoch that is checked.")
-    private double historyFraction;
+    @Mixin
+    private SamplingOptions sampling;
 
     @Option(names = "--json", description = "Print the report as JSON.")
     private boolean json;
 
     @Override
     public Integer call() {
-        FsckReport report = checkStore(new FsckOptions(payloadFraction, firstEpoch, historyFraction));
+        FsckReport report = checkStore(sampling.toFsckOptions());
         ObjectNode fields = new ObjectMapper().valueToTree(report);
         fields.put("segments", report.segments().size());
         PrintWriter output = spec.commandLine().getOut();
         if (json) {
             output.println(fields.toPrettyString());
         } else {
-            fields.remove("problems");
+            fields.remove(List.of("problems", "lostRanges", "quarantine"));
             fields.properties().forEach(field -> output.printf("%-21s %s%n", field.getKey(), field.getValue()));
-            for (Problem problem : report.problems()) {
-                // An unknown key can contain any character.
-                output.printf(
-                        "%s %s: %s%n", problem.type(), problem.subject().replaceAll("\\p{Cc}", "?"), problem.detail());
-            }
+            report.lostRanges().forEach(range -> output.println(ReportLines.formatLostRange(range)));
+            report.quarantine().forEach(object -> output.println(ReportLines.formatQuarantinedObject(object)));
+            report.problems().forEach(problem -> output.println(ReportLines.formatProblem(problem)));
         }
         return report.hasProblems() ? ExitCodes.DATA_CORRUPTED : 0;
     }

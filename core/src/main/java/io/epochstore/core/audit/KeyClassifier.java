@@ -16,7 +16,8 @@ import io.epochstore.core.layout.SystemChunkKey;
 import io.epochstore.core.layout.TableKey;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.takeover.EpochRecord;
-import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Classifies listed keys against one journal version with exactly its tables. Thread-safe.
@@ -30,7 +31,7 @@ public final class KeyClassifier {
     private final ContainerStore store;
     private final JournalState journal;
     private final MetadataView rows;
-    private final Cache<Long, List<SystemChunkKey>> sealsByEpoch = Caffeine.newBuilder()
+    private final Cache<Long, Predicate<SystemChunkKey>> sealsByEpoch = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(MAX_CACHED_EPOCHS)
             .build();
@@ -52,7 +53,13 @@ public final class KeyClassifier {
     /** A mark hides no reference, so that a check can find a chunk that has both. */
     private KeyStatus classifyKey(ChunkKey key) {
         KeyStatus status = classifyIgnoringMarks(key);
-        return status == KeyStatus.UNREFERENCED && journal.isMarked(key) ? KeyStatus.MARKED : status;
+        if (status != KeyStatus.UNREFERENCED) {
+            return status;
+        }
+        if (journal.isMarked(key)) {
+            return KeyStatus.MARKED;
+        }
+        return rows.isQuarantined(key) ? KeyStatus.QUARANTINED : KeyStatus.UNREFERENCED;
     }
 
     private KeyStatus classifyIgnoringMarks(ChunkKey key) {
@@ -82,25 +89,37 @@ public final class KeyClassifier {
     }
 
     private KeyStatus classifyDeadSlot(SystemChunkKey slot) {
-        boolean permanent = slot.epoch() < journal.epoch()
-                && getPermanentSeals(slot.epoch()).contains(slot);
+        boolean permanent =
+                slot.epoch() < journal.epoch() && getSealMatcher(slot.epoch()).test(slot);
         return permanent ? KeyStatus.PERMANENT : KeyStatus.UNREFERENCED;
     }
 
     /** Does not use a cache loader, which would block while it holds a lock. */
-    private List<SystemChunkKey> getPermanentSeals(long epoch) {
-        List<SystemChunkKey> seals = sealsByEpoch.getIfPresent(epoch);
-        if (seals == null) {
-            seals = readSuccessorRecord(store, epoch).getPermanentSeals();
-            sealsByEpoch.put(epoch, seals);
+    private Predicate<SystemChunkKey> getSealMatcher(long epoch) {
+        Predicate<SystemChunkKey> matcher = sealsByEpoch.getIfPresent(epoch);
+        if (matcher == null) {
+            matcher = loadSealMatcher(epoch);
+            sealsByEpoch.put(epoch, matcher);
         }
-        return seals;
+        return matcher;
     }
 
-    /** Reads the record of the epoch after {@code fencedEpoch}. Blocks. */
-    static EpochRecord readSuccessorRecord(ContainerStore store, long fencedEpoch) {
-        return EpochRecord.read(store, fencedEpoch + 1)
-                .orElseThrow(() -> CorruptObjectException.forMissingObject(
-                        new EpochKey(store.containerId(), fencedEpoch + 1), "epoch records are dense and permanent"));
+    /** Without the successor's record any slot may be a permanent seal, until a repair has quarantined those that are. */
+    private Predicate<SystemChunkKey> loadSealMatcher(long epoch) {
+        Optional<EpochRecord> successor = readSuccessorRecord(store, epoch);
+        if (successor.isPresent()) {
+            return successor.get().getPermanentSeals()::contains;
+        }
+        boolean repaired = rows.isQuarantined(new EpochKey(store.containerId(), epoch + 1));
+        return _ -> !repaired;
+    }
+
+    /** Reads the record of the epoch after {@code fencedEpoch}, or returns empty if it is damaged. Blocks. */
+    static Optional<EpochRecord> readSuccessorRecord(ContainerStore store, long fencedEpoch) {
+        try {
+            return EpochRecord.read(store, fencedEpoch + 1);
+        } catch (CorruptObjectException reportedByFsck) {
+            return Optional.empty();
+        }
     }
 }

@@ -43,7 +43,8 @@ final class OrphanScanner {
      */
     void auditFencedEpoch(long epoch) {
         auditSystemSegments(epoch);
-        List<String> intendedKeys = KeyClassifier.readSuccessorRecord(store, epoch).snapshot().garbage().stream()
+        List<String> intendedKeys = KeyClassifier.readSuccessorRecord(store, epoch).stream()
+                .flatMap(successor -> successor.snapshot().garbage().stream())
                 .map(GarbageRange::firstKey)
                 .filter(key -> key instanceof SegmentChunkKey && key.epoch() == epoch)
                 .map(ChunkKey::format)

@@ -3,7 +3,11 @@ package io.epochstore.core.fsck;
 import static io.epochstore.core.fsck.CheckContext.PAGE_SIZE;
 
 import com.google.common.math.LongMath;
+import io.epochstore.core.api.Damage;
 import io.epochstore.core.inspect.ContainerInspector;
+import io.epochstore.core.inspect.RangeReader;
+import io.epochstore.core.inspect.StoredRange;
+import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.PackKey;
 import io.epochstore.core.layout.SegmentChunkKey;
 import io.epochstore.core.metadata.ExtentRow;
@@ -34,11 +38,20 @@ final class ExtentCheck {
     }
 
     void verifySegments(List<FsckReport.Segment> segments) {
-        segments.forEach(segment -> verifySegment(segment.segmentId()));
+        segments.forEach(this::verifySegment);
         verifyPendingChunks();
     }
 
-    private void verifySegment(long segmentId) {
+    private void verifySegment(FsckReport.Segment segment) {
+        List<Damage.DamagedRange> losses = new ArrayList<>();
+        verifyPages(segment.segmentId(), losses);
+        losses.stream()
+                .filter(range -> range.endOffset() > segment.startOffset())
+                .forEach(range -> context.findings()
+                        .addLostRange(FsckReport.LostRange.of(range, segment.name(), segment.startOffset())));
+    }
+
+    private void verifyPages(long segmentId, List<Damage.DamagedRange> losses) {
         Optional<Page> next = readPage(
                 segmentId,
                 context.drawSample(context.options().historyRowFraction())
@@ -53,6 +66,9 @@ final class ExtentCheck {
                                     Problem.Type.CORRUPT,
                                     extent.chunk().format(),
                                     "its row does not list " + extent.getLocation()));
+            page.extents().stream()
+                    .filter(ExtentRow::isLost)
+                    .forEach(extent -> LostRanges.appendExtent(losses, extent));
             page.extents().stream().filter(this::selectChunk).forEach(pendingChunks::add);
             if (pendingChunks.size() >= PAGE_SIZE) {
                 verifyPendingChunks();
@@ -110,7 +126,8 @@ final class ExtentCheck {
     }
 
     private static boolean isUnlisted(MetadataView metadata, ExtentRow extent) {
-        return extent.chunk() instanceof PackKey key
+        return extent.isPacked()
+                && extent.chunk() instanceof PackKey key
                 && metadata.getPack(key)
                         .filter(pack -> pack.liveExtents().contains(PackRow.LiveExtent.of(extent)))
                         .isEmpty();
@@ -138,19 +155,29 @@ final class ExtentCheck {
 
     private boolean selectChunk(ExtentRow extent) {
         return !extent.isPacked()
+                && !extent.isLost()
                 && (extent.chunk().epoch() >= context.options().firstEpoch()
-                        || context.drawSample(context.options().historyFraction()));
+                        || context.drawSample(extent.chunk(), context.options().historyFraction()));
     }
 
     private void verifyPendingChunks() {
         context.verifyAll(
                 pendingChunks,
-                extent -> context.chunks()
-                        .verifyChunk(
-                                extent.chunk(),
-                                List.of(extent.getLocation()),
-                                context.drawSample(context.options().payloadFraction())),
-                (version, extent) -> version.metadata().isReferenced((SegmentChunkKey) extent.chunk()));
+                this::verifyExtent,
+                (version, extent) -> extent.chunk() instanceof LogKey key
+                        ? version.metadata().isReferenced(key)
+                        : version.metadata().isReferenced((SegmentChunkKey) extent.chunk()));
         pendingChunks.clear();
+    }
+
+    private long verifyExtent(ExtentRow extent) {
+        if (extent.isInLog()) {
+            return new RangeReader(inspector.getStore(), context.environment().scheduler())
+                    .readBytes(new StoredRange.Damaged(extent), extent.startOffset(), extent.length())
+                    .length;
+        }
+        boolean includePayload =
+                context.drawSample(extent.chunk(), context.options().payloadFraction());
+        return context.chunks().verifyChunk(extent.chunk(), List.of(extent.getLocation()), includePayload);
     }
 }

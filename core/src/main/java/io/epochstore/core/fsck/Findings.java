@@ -1,12 +1,15 @@
 package io.epochstore.core.fsck;
 
 import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.metadata.QuarantineRow;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -30,18 +33,35 @@ final class Findings {
     private final Map<Problem.Type, AtomicLong> problemCounts = createCounters(Problem.Type.class);
     private final Map<Total, AtomicLong> totals = createCounters(Total.class);
     private final Queue<Problem> problems = new ConcurrentLinkedQueue<>();
+    private final Set<String> damagedKeys = ConcurrentHashMap.newKeySet();
+    private final Queue<FsckReport.LostRange> lostRanges = new ConcurrentLinkedQueue<>();
+    private final Queue<FsckReport.QuarantinedObject> quarantine = new ConcurrentLinkedQueue<>();
+    private volatile long maxProblemsPerType = FsckReport.MAX_PROBLEMS_PER_TYPE;
+
+    void keepAllProblems() {
+        maxProblemsPerType = Long.MAX_VALUE;
+    }
 
     void addProblem(Problem.Type type, String subject, String detail) {
-        if (getCounter(problemCounts, type).incrementAndGet() <= FsckReport.MAX_PROBLEMS_PER_TYPE) {
+        if (getCounter(problemCounts, type).incrementAndGet() <= maxProblemsPerType) {
             problems.add(new Problem(type, subject, detail));
         }
     }
 
+    /** Counts each object once, however many of its parts are damaged. */
     void addDamage(CorruptObjectException exception) {
-        addProblem(
-                exception.isMissing() ? Problem.Type.MISSING : Problem.Type.CORRUPT,
-                exception.getKey(),
-                exception.getDetail());
+        if (damagedKeys.add(exception.getKey())) {
+            Problem problem = Problem.of(exception);
+            addProblem(problem.type(), problem.subject(), problem.detail());
+        }
+    }
+
+    void addLostRange(FsckReport.LostRange range) {
+        lostRanges.add(range);
+    }
+
+    void addQuarantinedObject(QuarantineRow row) {
+        quarantine.add(FsckReport.QuarantinedObject.of(row));
     }
 
     void addGap(long segmentId, String source, long expectedOffset, long actualOffset) {
@@ -74,6 +94,15 @@ final class Findings {
                 getTotal(Total.SEGMENT_CHUNK_BYTES),
                 getTotal(Total.PACK_BYTES),
                 getTotal(Total.LOG_BYTES),
+                lostRanges.stream()
+                        .mapToLong(range -> range.endOffset() - range.startOffset())
+                        .sum(),
+                lostRanges.stream()
+                        .sorted(Comparator.comparingLong(FsckReport.LostRange::segmentId))
+                        .toList(),
+                quarantine.stream()
+                        .sorted(Comparator.comparing(FsckReport.QuarantinedObject::key))
+                        .toList(),
                 problems.stream()
                         .sorted(Comparator.comparing(Problem::type).thenComparing(Problem::subject))
                         .toList(),

@@ -2,14 +2,18 @@ package io.epochstore.core.fsck;
 
 import io.epochstore.core.inspect.ChunkVerifier;
 import io.epochstore.core.inspect.ContainerInspector;
+import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.Rereader;
 import io.epochstore.core.table.BlockCache;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -50,8 +54,21 @@ public final class Fsck {
                 "fsck-container",
                 MAX_CONCURRENT_CONTAINERS,
                 containerIds,
-                containerId -> checkContainer(new ContainerStore(objects, cluster.clusterId(), containerId), cache));
+                containerId -> checkContainer(containerId, cache, Set.of(), /* findsLeaks= */ true));
         return findings.buildReport(segments.stream().flatMap(List::stream).toList());
+    }
+
+    /**
+     * Checks one container without listing it, and reports every problem, however many there are. Blocks; call it once,
+     * in place of {@link #run}.
+     *
+     * @param requiredKeys chunks that every sample includes
+     */
+    public FsckReport findDamage(int containerId, Collection<ChunkKey> requiredKeys) {
+        findings.keepAllProblems();
+        var cache = new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES);
+        return findings.buildReport(
+                checkContainer(containerId, cache, Set.copyOf(requiredKeys), /* findsLeaks= */ false));
     }
 
     /** Returns the progress of {@link #run}. Thread-safe. */
@@ -63,19 +80,37 @@ public final class Fsck {
                 findings.getTotal(Findings.Total.STORED_OBJECTS));
     }
 
-    private List<FsckReport.Segment> checkContainer(ContainerStore store, BlockCache cache) {
+    private List<FsckReport.Segment> checkContainer(
+            int containerId, BlockCache cache, Set<ChunkKey> requiredKeys, boolean findsLeaks) {
+        var store = new ContainerStore(objects, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
         try {
             var context = new CheckContext(
-                    new ContainerInspector(store, environment, cache), chunks, options, findings, environment);
+                    new ContainerInspector(store, environment, cache),
+                    chunks,
+                    options,
+                    requiredKeys,
+                    findings,
+                    environment);
             var systemCheck = new SystemChunkCheck(context);
             systemCheck.verifyLogPayloads();
             boolean tablesIntact = systemCheck.verifyTables();
-            if (systemCheck.verifyEpochRecords() && tablesIntact) {
+            if (tablesIntact && systemCheck.verifyEpochRecords()) {
+                new IntentCheck(context).verifyIntents();
                 List<FsckReport.Segment> segments = new LogReplayCheck(context).replayLiveLog();
                 new ExtentCheck(context).verifySegments(segments);
                 new PackCheck(context).verifyPacks();
                 new MarkingCheck(context).verifyPendingMarks();
-                new ListingCheck(context).compareWithMetadata();
+                context.inspector()
+                        .runQuery(version -> version.metadata()
+                                .scanQuarantine()
+                                .filter(row -> !row.permanent())
+                                .toList())
+                        .forEach(findings::addQuarantinedObject);
+                var listingCheck = new ListingCheck(context);
+                listingCheck.verifyMarks();
+                if (findsLeaks) {
+                    listingCheck.findLeaks();
+                }
                 return segments;
             }
         } catch (CorruptObjectException exception) {

@@ -42,7 +42,7 @@ final class ListingCheck {
         this.store = inspector.getStore();
     }
 
-    void compareWithMetadata() {
+    void verifyMarks() {
         List<GarbageRange> ranges = inspector.getVersion().journal().garbage();
         ranges.forEach(range -> countMarks(range.count(), range.sizeBytes()));
         ranges.stream()
@@ -54,6 +54,9 @@ final class ListingCheck {
                     rows.size(), rows.stream().mapToLong(GarbageRow::sizeBytes).sum());
             verifyUnreferenced(rows.stream().map(GarbageRow::key).toList());
         });
+    }
+
+    void findLeaks() {
         if (context.options().firstEpoch() == Format.FIRST_EPOCH) {
             checkPrefix(ChunkKey.formatContainerPrefix(store.containerId()));
         } else {

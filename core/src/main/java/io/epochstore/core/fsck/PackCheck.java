@@ -44,7 +44,7 @@ final class PackCheck {
     private static LivePack resolveExtents(MetadataView metadata, PackRow row) {
         List<ChunkExtent> extents = row.liveExtents().stream()
                 .flatMap(live -> metadata.findExtent(live.segmentId(), live.startOffset()).stream())
-                .filter(extent -> extent.chunk().equals(row.key()))
+                .filter(extent -> extent.isPacked() && extent.chunk().equals(row.key()))
                 .map(ExtentRow::getLocation)
                 .toList();
         return new LivePack(row.key(), row.liveExtents().size(), extents);
@@ -61,6 +61,6 @@ final class PackCheck {
                 .verifyChunk(
                         pack.key(),
                         pack.extents(),
-                        context.drawSample(context.options().payloadFraction()));
+                        context.drawSample(pack.key(), context.options().payloadFraction()));
     }
 }

@@ -1,11 +1,17 @@
 package io.epochstore.core.fsck;
 
+import io.epochstore.core.layout.CorruptObjectException;
+
 /**
  * One finding of a check.
  *
  * @param subject an object key, or {@code segment <id>}
  */
 public record Problem(Type type, String subject, String detail) {
+    public static Problem of(CorruptObjectException damage) {
+        return new Problem(damage.isMissing() ? Type.MISSING : Type.CORRUPT, damage.getKey(), damage.getDetail());
+    }
+
     /** The kinds of findings. */
     public enum Type {
         /** Committed state needs an object that is absent. */

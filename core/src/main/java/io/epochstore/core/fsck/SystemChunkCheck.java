@@ -1,6 +1,7 @@
 package io.epochstore.core.fsck;
 
 import io.epochstore.core.inspect.ContainerInspector;
+import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Envelope;
@@ -15,6 +16,8 @@ import io.epochstore.core.table.KeyBound;
 import io.epochstore.core.takeover.EpochRecord;
 import io.epochstore.objectstore.ByteRange;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 
 /** Verifies the objects that recovery does not read in full: log payloads, table chunks, old epoch records and seals. */
@@ -32,7 +35,8 @@ final class SystemChunkCheck {
     void verifyLogPayloads() {
         List<LogHeader> sample = inspector.getVersion().liveLog().stream()
                 .map(LiveChunk::getHeader)
-                .filter(_ -> context.drawSample(context.options().payloadFraction()))
+                .filter(header ->
+                        context.drawSample(header.key(), context.options().payloadFraction()))
                 .toList();
         context.verifyAll(
                 sample,
@@ -46,7 +50,8 @@ final class SystemChunkCheck {
                 inspector.getVersion().journal().tables().stream()
                         .filter(table ->
                                 table.key().epoch() >= context.options().firstEpoch()
-                                        || context.drawSample(context.options().historyRowFraction()))
+                                        || context.drawSample(
+                                                table.key(), context.options().historyRowFraction()))
                         .toList(),
                 this::verifyTableChunk,
                 (version, table) -> version.isLiveTable(table.key().format()));
@@ -57,11 +62,13 @@ final class SystemChunkCheck {
         long latestEpoch = inspector.getVersion().journal().epoch();
         boolean intact = true;
         for (long first = context.options().firstEpoch(); first <= latestEpoch; first += CheckContext.PAGE_SIZE) {
-            List<Long> epochs = LongStream.rangeClosed(first, latestEpoch)
+            List<EpochKey> keys = LongStream.rangeClosed(first, latestEpoch)
                     .limit(CheckContext.PAGE_SIZE)
-                    .boxed()
+                    .mapToObj(epoch -> new EpochKey(store.containerId(), epoch))
                     .toList();
-            intact &= context.verifyAll(epochs, this::verifyEpochRecord, (_, _) -> true);
+            Queue<SystemChunkKey> seals = new ConcurrentLinkedQueue<>();
+            intact &= context.verifyAll(keys, key -> verifyEpochRecord(key, seals), SystemChunkCheck::isUnrepaired);
+            context.verifyAll(List.copyOf(seals), this::verifySeal, SystemChunkCheck::isUnrepaired);
         }
         return intact;
     }
@@ -86,26 +93,26 @@ final class SystemChunkCheck {
         return 0;
     }
 
-    private long verifyEpochRecord(long epoch) {
-        EpochRecord epochRecord = EpochRecord.read(store, epoch)
-                .orElseThrow(() -> CorruptObjectException.forMissingObject(
-                        new EpochKey(store.containerId(), epoch), "epoch records are permanent"));
-        for (SystemChunkKey key : epochRecord.getPermanentSeals()) {
-            try {
-                verifySeal(key, epochRecord.getKey() + " names it as a permanent seal");
-            } catch (CorruptObjectException exception) {
-                context.findings().addDamage(exception);
-            }
-        }
+    /** A permanent object cannot be replaced, so a repair quarantines it. */
+    private static boolean isUnrepaired(ContainerInspector.Version version, ChunkKey key) {
+        return !version.metadata().isQuarantined(key);
+    }
+
+    private long verifyEpochRecord(EpochKey key, Queue<SystemChunkKey> namedSeals) {
+        namedSeals.addAll(EpochRecord.read(store, key.epoch())
+                .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "epoch records are permanent"))
+                .getPermanentSeals());
         return 0;
     }
 
-    private void verifySeal(SystemChunkKey key, String reason) {
+    private long verifySeal(SystemChunkKey key) {
+        String reason = new EpochKey(key.containerId(), key.epoch() + 1) + " names it as a permanent seal";
         byte[] bytes = store.objects()
                 .readBytes(key.format(), ByteRange.all())
                 .orElseThrow(() -> CorruptObjectException.forMissingObject(key, reason));
         if (!Envelope.isSeal(store.clusterId(), key, bytes)) {
             throw new CorruptObjectException(key, "it holds a fenced owner's content, but " + reason);
         }
+        return 0;
     }
 }

@@ -4,6 +4,8 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.JournalKey;
+import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.segment.LiveChunk;
 import io.epochstore.core.segment.Snapshot;
@@ -34,6 +36,19 @@ public final class ContainerInspector {
         public boolean isLiveTable(String key) {
             return journal.tables().stream()
                     .anyMatch(table -> table.key().format().equals(key));
+        }
+
+        /** Returns the first free journal slot. */
+        public JournalKey getJournalEnd() {
+            return new JournalKey(journal.containerId(), journal.epoch(), journal.offset() + 1);
+        }
+
+        /** Returns the first free log slot. */
+        public LogKey getLogEnd() {
+            long chunkCount = liveLog.stream()
+                    .filter(chunk -> chunk.getHeader().key().epoch() == journal.epoch())
+                    .count();
+            return new LogKey(journal.containerId(), journal.epoch(), journal.logStart() + chunkCount);
         }
 
         Snapshot toSnapshot() {
@@ -84,7 +99,7 @@ public final class ContainerInspector {
                 }
                 refreshVersion();
                 if (version.isLiveTable(exception.getKey())) {
-                    throw exception;
+                    return store.rereadOnFailure(() -> query.apply(version));
                 }
             }
         }

@@ -3,6 +3,7 @@ package io.epochstore.core.inspect;
 import io.epochstore.core.chunk.ChunkExtent;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.log.SegmentOperations;
+import io.epochstore.core.metadata.ExtentRow;
 
 /** A contiguous range of a segment in one object. */
 public sealed interface StoredRange {
@@ -14,6 +15,24 @@ public sealed interface StoredRange {
 
     /** A range in a pack or segment chunk. */
     record Checkpointed(ChunkExtent extent) implements StoredRange {
+        @Override
+        public ChunkKey getKey() {
+            return extent.chunk();
+        }
+
+        @Override
+        public long getStartOffset() {
+            return extent.startOffset();
+        }
+
+        @Override
+        public long getEndOffset() {
+            return extent.getEndOffset();
+        }
+    }
+
+    /** A range that is lost, or that only a damaged log chunk holds. */
+    record Damaged(ExtentRow extent) implements StoredRange {
         @Override
         public ChunkKey getKey() {
             return extent.chunk();

@@ -5,21 +5,15 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.SegmentInfo;
-import io.epochstore.core.chunk.ChunkExtent;
-import io.epochstore.core.chunk.ChunkReader;
 import io.epochstore.core.inspect.ContainerInspector.Version;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.core.log.LogReader;
-import io.epochstore.core.log.SegmentOperations;
 import io.epochstore.core.segment.SegmentState;
 import io.epochstore.core.segment.Snapshot;
 import io.epochstore.core.table.BlockCache;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
@@ -46,8 +40,7 @@ public final class StoredSegment {
 
     private final ContainerInspector inspector;
     private final Scheduler scheduler;
-    private final ChunkReader chunks;
-    private final LogReader log;
+    private final RangeReader reader;
     private final SegmentInfo segment;
     private final AtomicLong exportedBytes = new AtomicLong();
 
@@ -59,8 +52,7 @@ public final class StoredSegment {
     public StoredSegment(ContainerStore store, Environment environment, String name) {
         inspector = new ContainerInspector(store, environment, new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES));
         scheduler = environment.scheduler();
-        chunks = new ChunkReader(store, scheduler);
-        log = new LogReader(store);
+        reader = new RangeReader(store, scheduler);
         segment = inspector
                 .runQuery(version -> findByName(version, name))
                 .orElseThrow(() ->
@@ -154,7 +146,9 @@ public final class StoredSegment {
         return Stream.concat(
                 version.metadata()
                         .scanExtents(segmentId, offset)
-                        .map(extent -> new StoredRange.Checkpointed(extent.getLocation())),
+                        .map(extent -> extent.isDamaged()
+                                ? new StoredRange.Damaged(extent)
+                                : new StoredRange.Checkpointed(extent.getLocation())),
                 version.toSnapshot().findSections(segmentId).stream()
                         .map(Snapshot.Section::operations)
                         .filter(part -> part.payloadLength() > 0 && part.getEndOffset() > offset)
@@ -214,19 +208,7 @@ public final class StoredSegment {
     }
 
     private CompletableFuture<byte[]> startRead(StoredRange range, long offset, int length) {
-        return scheduler.fork("export-read", () -> {
-            ByteBuf bytes = switch (range) {
-                case StoredRange.Checkpointed(ChunkExtent extent) -> chunks.readRange(extent, offset, length);
-                case StoredRange.Logged(SegmentOperations part) ->
-                    log.readPayload(part.header(), part, offset, length)
-                            .orElseThrow(() ->
-                                    CorruptObjectException.forMissingObject(range.getKey(), "it is in the live log"));
-            };
-            try {
-                return ByteBufUtil.getBytes(bytes);
-            } finally {
-                bytes.release();
-            }
-        });
+        return scheduler.fork(
+                "export-read", () -> reader.store().rereadOnFailure(() -> reader.readBytes(range, offset, length)));
     }
 }

@@ -19,7 +19,7 @@ public enum Counter {
     GARBAGE_BYTES(11);
 
     /** The code of the rows that map the end of a suspect interval of commit times to its start. */
-    static final int SUSPECT_INTERVAL_CODE = 12;
+    public static final int SUSPECT_INTERVAL_CODE = 12;
 
     private final int code;
 
@@ -27,7 +27,7 @@ public enum Counter {
         this.code = code;
     }
 
-    int getCode() {
+    public int getCode() {
         return code;
     }
 }

@@ -34,7 +34,7 @@ public record DecodedRow(
     }
 
     private static List<?> decodeKey(Table table, byte[] key) {
-        return table == Table.SEGMENT_NAMES
+        return table == Table.SEGMENT_NAMES || table == Table.QUARANTINE
                 ? List.of(new String(key, 1, key.length - 1, UTF_8))
                 : IntStream.range(0, (key.length - 1) / Long.BYTES)
                         .mapToObj(index -> Table.decodeField(key, index))
@@ -50,6 +50,7 @@ public record DecodedRow(
             case WRITERS -> codec.decodeWriter(row);
             case PACKS -> codec.decodePack(row);
             case GARBAGE -> codec.decodeGarbage(row);
+            case QUARANTINE -> codec.decodeQuarantine(row);
             case EXTENTS -> codec.decodeExtent(row);
             case DAMAGED_EXTENTS -> codec.decodeDamagedExtent(row);
         };

@@ -155,6 +155,10 @@ public final class MetadataBatch extends MetadataView {
         putCounter(Counter.PACK_HEAD_OFFSET, key.offset());
     }
 
+    public void putQuarantine(QuarantineRow row) {
+        changes.put(row.encode());
+    }
+
     /** Appends {@code key} to the garbage queue. */
     public void addGarbage(ChunkKey key, long sizeBytes, long markTimeMillis) {
         long sequence = getCounter(Counter.GARBAGE_TAIL);

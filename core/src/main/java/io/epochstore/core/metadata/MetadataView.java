@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.layout.PackKey;
 import io.epochstore.core.layout.SegmentChunkKey;
@@ -257,6 +258,14 @@ public sealed class MetadataView permits MetadataBatch {
     public Stream<GarbageRow> scanGarbage(long firstSequence) {
         return scanTable(Table.GARBAGE, Math.max(firstSequence, getCounter(Counter.GARBAGE_HEAD)))
                 .map(codec::decodeGarbage);
+    }
+
+    public boolean isQuarantined(ChunkKey key) {
+        return rows.get(QuarantineRow.encodeKey(key)).isPresent();
+    }
+
+    public Stream<QuarantineRow> scanQuarantine() {
+        return scanTable(Table.QUARANTINE).map(codec::decodeQuarantine);
     }
 
     private Stream<Row> scanTable(Table table, long... firstKeyFields) {

@@ -18,7 +18,7 @@ import java.util.UUID;
 import java.util.function.Function;
 
 /** Converts between typed rows and the byte-array rows of one container. Thread-safe. */
-final class RowCodec {
+public final class RowCodec {
     private static final int WRITER_FINGERPRINTS_TAG = 1;
 
     /** The index of a state is its stored code. */
@@ -28,7 +28,7 @@ final class RowCodec {
     private final int containerId;
     private final String sourceName;
 
-    RowCodec(int containerId) {
+    public RowCodec(int containerId) {
         this.containerId = containerId;
         sourceName = ChunkKey.formatContainerPrefix(containerId) + "*/table/*";
     }
@@ -62,11 +62,15 @@ final class RowCodec {
         return Table.PACKS.encodeKey(key.epoch(), key.offset());
     }
 
+    public PackKey decodePackKey(byte[] key) {
+        return new PackKey(containerId, Table.decodeField(key, 0), Table.decodeField(key, 1));
+    }
+
     static Row encodeNumber(byte[] key, long value) {
         return new Row(key, new BinaryWriter().writeVarLong(value).toByteArray());
     }
 
-    long decodeNumber(Row row) {
+    public long decodeNumber(Row row) {
         return decodeValue(row, BinaryReader::readVarLong);
     }
 
@@ -84,7 +88,7 @@ final class RowCodec {
         return new Row(Table.SEGMENTS.encodeKey(segment.segmentId()), value.toByteArray());
     }
 
-    SegmentRow decodeSegment(Row row) {
+    public SegmentRow decodeSegment(Row row) {
         return decodeValue(
                 row,
                 value -> new SegmentRow(
@@ -120,7 +124,7 @@ final class RowCodec {
         return new Row(encodeWriterKey(writer.getKey()), value.toByteArray());
     }
 
-    WriterRow decodeWriter(Row row) {
+    public WriterRow decodeWriter(Row row) {
         byte[] key = row.getKey();
         return decodeValue(
                 row,
@@ -156,7 +160,7 @@ final class RowCodec {
         return offsets.build();
     }
 
-    static Row encodeExtent(ExtentRow extent) {
+    public static Row encodeExtent(ExtentRow extent) {
         BinaryWriter value = new BinaryWriter().writeVarInt(extent.length());
         extent.chunk().writeTo(value);
         List<TimeIndex.Sample> samples = extent.timeIndex().samples();
@@ -169,7 +173,7 @@ final class RowCodec {
         return new Row(encodeExtentKey(extent), value.toByteArray());
     }
 
-    ExtentRow decodeExtent(Row row) {
+    public ExtentRow decodeExtent(Row row) {
         return decodeValue(row, value -> {
             long endOffset = Table.decodeField(row.getKey(), 1);
             long timeMillis = Table.decodeField(row.getKey(), 2);
@@ -219,12 +223,11 @@ final class RowCodec {
         return new Row(encodePackKey(pack.key()), value.toByteArray());
     }
 
-    PackRow decodePack(Row row) {
+    public PackRow decodePack(Row row) {
         return decodeValue(
                 row,
                 value -> new PackRow(
-                        new PackKey(
-                                containerId, Table.decodeField(row.getKey(), 0), Table.decodeField(row.getKey(), 1)),
+                        decodePackKey(row.getKey()),
                         value.readVarInt(),
                         value.readVarLong(),
                         value.readList(reader -> new PackRow.LiveExtent(
@@ -238,7 +241,7 @@ final class RowCodec {
         return new Row(Table.GARBAGE.encodeKey(garbage.sequence()), value.toByteArray());
     }
 
-    GarbageRow decodeGarbage(Row row) {
+    public GarbageRow decodeGarbage(Row row) {
         return decodeValue(
                 row,
                 value -> new GarbageRow(
@@ -253,9 +256,13 @@ final class RowCodec {
         return new Row(Table.SEGMENT_PROGRESS.encodeKey(progress.segmentId()), value.toByteArray());
     }
 
-    SegmentProgressRow decodeProgress(Row row) {
+    public SegmentProgressRow decodeProgress(Row row) {
         return decodeValue(
                 row, value -> new SegmentProgressRow(Table.decodeField(row.getKey(), 0), value.readVarLong()));
+    }
+
+    public QuarantineRow decodeQuarantine(Row row) {
+        return decodeValue(row, value -> QuarantineRow.readFrom(value, containerId));
     }
 
     private <T> T decodeValue(Row row, Function<BinaryReader, T> decoder) {

@@ -3,12 +3,14 @@ package io.epochstore.core.metadata;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
+import io.epochstore.core.layout.IncompatibleStoreException;
 import io.epochstore.core.table.KeyBound;
 import io.epochstore.core.table.UserTextRange;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** The tables that share the tree, and their key encoding. The prefixes are part of the stored format. */
-enum Table {
+public enum Table {
     // Frequently rewritten tables are adjacent, so that merging them rewrites few chunks of extents.
     COUNTERS(1),
     AUDIT_STATE(2),
@@ -21,7 +23,10 @@ enum Table {
     GARBAGE(9),
     EXTENTS(10),
     /** An index of the extents that reference a log chunk, by that chunk. */
-    DAMAGED_EXTENTS(11);
+    DAMAGED_EXTENTS(11),
+    QUARANTINE(12);
+
+    private static final List<Table> ALL = List.of(values());
 
     private final byte prefix;
 
@@ -29,8 +34,18 @@ enum Table {
         this.prefix = (byte) prefix;
     }
 
+    /** Returns the table of the row key {@code key}. */
+    public static Table ofKey(byte[] key) {
+        for (Table table : ALL) {
+            if (table.prefix == key[0]) {
+                return table;
+            }
+        }
+        throw new IncompatibleStoreException("a row has the unknown table prefix " + key[0]);
+    }
+
     /** Returns the key, or key prefix, with the given big-endian {@code fields}. */
-    byte[] encodeKey(long... fields) {
+    public byte[] encodeKey(long... fields) {
         byte[] key = new byte[1 + fields.length * Long.BYTES];
         ByteBuffer buffer = ByteBuffer.wrap(key).put(prefix);
         for (long field : fields) {
@@ -39,7 +54,7 @@ enum Table {
         return key;
     }
 
-    byte[] encodeKey(String text) {
+    public byte[] encodeKey(String text) {
         return Bytes.concat(encodeKey(), text.getBytes(UTF_8));
     }
 
@@ -48,7 +63,7 @@ enum Table {
         return KeyBound.afterPrefix(encodeKey(fields));
     }
 
-    static long decodeField(byte[] key, int fieldIndex) {
+    public static long decodeField(byte[] key, int fieldIndex) {
         return ByteBuffer.wrap(key).getLong(1 + fieldIndex * Long.BYTES);
     }
 }

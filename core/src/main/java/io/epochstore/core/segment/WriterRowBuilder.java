@@ -7,14 +7,14 @@ import io.epochstore.core.metadata.WriterRow;
 import java.util.Optional;
 
 /** Derives a writer's row from its operations in the log and its stored row. Not thread-safe; single use. */
-final class WriterRowBuilder {
+public final class WriterRowBuilder {
     private final WriterState state = new WriterState();
     private final ImmutableLongArray.Builder loggedOffsets = ImmutableLongArray.builder(0);
     private final ImmutableLongArray.Builder loggedFingerprints = ImmutableLongArray.builder(0);
     private long lastAppendEndOffset;
     private long lastActiveTimeMillis;
 
-    void replay(LogOperation.WriterOperation operation, long commitTimeMillis) {
+    public void replay(LogOperation.WriterOperation operation, long commitTimeMillis) {
         state.replay(operation);
         lastActiveTimeMillis = commitTimeMillis;
         if (operation instanceof LogOperation.AppendData append) {
@@ -30,7 +30,7 @@ final class WriterRowBuilder {
     }
 
     /** Returns the row after the replayed operations, of which there is at least one. {@code storedRow} precedes them. */
-    WriterRow build(WriterKey key, Optional<WriterRow> storedRow) {
+    public WriterRow build(WriterKey key, Optional<WriterRow> storedRow) {
         storedRow.ifPresent(state::mergeStoredRow);
         return new WriterRow(
                 key.segmentId(),

@@ -15,12 +15,16 @@ public final class TableChunkDecoder {
 
     /** Verifies the whole object {@code bytes}, and returns its rows and tombstones in key order. */
     public static List<Row> decodeRows(UUID clusterId, TableKey key, byte[] bytes) {
-        int footerPosition = findFooter(key, bytes);
-        byte[] footer = Arrays.copyOfRange(bytes, footerPosition, bytes.length);
-        BlockIndex index = BlockIndex.decode(key, footerPosition, Envelope.decode(clusterId, key, footer));
+        BlockIndex index = decodeIndex(clusterId, key, bytes);
         return index.extractBlocks(0, index.getBlockCount(), bytes).stream()
                 .flatMap(block -> Streams.stream(block.seek(_ -> false)))
                 .toList();
+    }
+
+    static BlockIndex decodeIndex(UUID clusterId, TableKey key, byte[] bytes) {
+        int footerPosition = findFooter(key, bytes);
+        byte[] footer = Arrays.copyOfRange(bytes, footerPosition, bytes.length);
+        return BlockIndex.decode(key, footerPosition, Envelope.decode(clusterId, key, footer));
     }
 
     /** The footer has no length suffix, so this searches backward for an envelope that ends with the object. */
