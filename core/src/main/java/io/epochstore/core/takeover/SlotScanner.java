@@ -101,6 +101,10 @@ final class SlotScanner<T> {
             readSlots(chooseReplayRange(getTailOffset(), upperBound + Math.max(probeDistance, sequence.getWindow())));
         }
         rereadProvenSlots();
+        if (corruptions.containsKey(upperBound) && getTailOffset() > upperBound) {
+            // The search took a corrupt slot for a free one.
+            scan(hintOffset);
+        }
     }
 
     /** Reads the slots up to the seals at {@code hintOffset} in one round, and returns whether the end is sealed. */
@@ -221,8 +225,6 @@ final class SlotScanner<T> {
         long[] offsets = candidates.toArray();
         LongStream.of(offsets).forEach(probed::add);
         readSlots(LongStream.of(offsets));
-        // A corrupt slot may hold content, so it does not bound the search.
-        probed.removeAll(corruptions.keySet());
     }
 
     private void readSlots(LongStream candidates) {

@@ -9,11 +9,16 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.layout.BinaryWriter;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Envelope;
+import io.epochstore.core.layout.EpochKey;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.IncompatibleStoreException;
 import io.epochstore.core.layout.LogKey;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest.Operation;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +93,109 @@ class DamagedStoreTest {
             populateStore(fixture);
             fixture.getObjects().computeIfPresent(key, (_, bytes) -> Arrays.copyOf(bytes, bytes.length - 1));
             assertRecoveryFails(fixture, key + " is corrupt");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "c7/E3/log/O0",
+                "c7/E3/log/O69",
+                "c7/E2/log/O4",
+                "c7/E3/journal/O16",
+                "c7/E3/journal/O20",
+                "c7/epoch/E3"
+            })
+    void briefWrongResponsesAreNeitherDamageNorAnEnd(String key) {
+        for (StoreFault fault : List.of(new StoreFault.ReportAbsent(), new StoreFault.CorruptResponse())) {
+            runScenario(6, fixture -> {
+                populateStore(fixture);
+                failReads(fixture, key, fault);
+                assertPopulated(
+                        fixture.startNode("reader").recoverReadOnlyWithRereads().orElseThrow(), 3);
+                failReads(fixture, key, fault);
+                RecoveredState claimed = fixture.startNode("contender").claim(TakeoverHint.NONE);
+                assertPopulated(claimed, 4);
+                assertThat(claimed.journal().isMarked(TakeoverFixture.getJournalKey(3, 20)))
+                        .isTrue();
+            });
+        }
+    }
+
+    private static void assertPopulated(RecoveredState state, long expectedEpoch) {
+        assertThat(state.journal().epoch()).isEqualTo(expectedEpoch);
+        assertThat(state.journal().offset()).isEqualTo(expectedEpoch == 3 ? 20 : 0);
+        assertThat(TestNode.countOperations(state)).isEqualTo(75);
+    }
+
+    /** Applies {@code fault} to the next four reads of {@code key}. */
+    private static void failReads(TakeoverFixture fixture, String key, StoreFault fault) {
+        var remainingCount = new AtomicInteger(4);
+        fixture.store.setFaultInjector(request -> request.operation() == Operation.READ
+                        && request.key().equals(key)
+                        && remainingCount.getAndDecrement() > 0
+                ? fault
+                : new StoreFault.None());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"c7/E3/journal/O1", "c7/E3/journal/O15", "c7/epoch/E2"})
+    void corruptObjectThatRecoveryDoesNotNeedStopsNothing(String key) {
+        runScenario(7, fixture -> {
+            populateStore(fixture);
+            fixture.getObjects().computeIfPresent(key, (_, bytes) -> Arrays.copyOf(bytes, bytes.length - 1));
+            assertPopulated(fixture.startNode("contender").claim(new TakeoverHint(2, 0, 0)), 4);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void searchPassesACorruptRecordAtAnyProbedOffset(long hintOffset) {
+        for (long offset = 1; offset < 96; offset++) {
+            String key = TakeoverFixture.getJournalKey(1, offset).format();
+            runScenario(offset, fixture -> {
+                fixture.startOwner("owner").writeJournalRecords(100);
+                fixture.getObjects().computeIfPresent(key, (_, bytes) -> Arrays.copyOf(bytes, bytes.length - 1));
+                RecoveredState state = fixture.startNode("reader")
+                        .recoverReadOnly(new TakeoverHint(1, hintOffset, 0))
+                        .orElseThrow();
+                assertThat(state.journal().offset())
+                        .as("version with a corrupt %s", key)
+                        .isEqualTo(100);
+            });
+        }
+    }
+
+    @Test
+    void searchEndsIfEveryRecordIsCorrupt() {
+        runScenario(10, fixture -> {
+            fixture.startOwner("owner").writeJournalRecords(100);
+            fixture.getObjects()
+                    .replaceAll((key, bytes) -> key.contains("/journal/") ? Arrays.copyOf(bytes, 20) : bytes);
+            assertRecoveryFails(fixture, "c7/E1/journal/O1 is corrupt");
+        });
+    }
+
+    @Test
+    void sealOfACrashedContenderProvesTheLossOfTheLastLogChunk() {
+        runScenario(8, fixture -> {
+            populateStore(fixture);
+            var _ = fixture.holdCreate("crashing", new EpochKey(TakeoverFixture.CONTAINER_ID, 4));
+            var _ = fixture.startNode("crashing").startClaim(TakeoverHint.NONE);
+            fixture.awaitQuiescence();
+            fixture.deleteObject(getLogKey(3, 69));
+            assertRecoveryFails(fixture, "c7/E3/log/O69 is missing");
+        });
+    }
+
+    @Test
+    void recordAboveASealStopsTheTakeover() {
+        runScenario(9, fixture -> {
+            populateStore(fixture);
+            var key = TakeoverFixture.getJournalKey(3, 19);
+            fixture.getObjects().put(key.format(), Envelope.encodeSeal(TakeoverFixture.CLUSTER_ID, key));
+            assertRecoveryFails(fixture, key + " is missing");
+            assertThat(fixture.getObjects()).doesNotContainKey("c7/epoch/E4");
         });
     }
 
