@@ -3,7 +3,7 @@ package io.epochstore.core.api;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One tenure of a container on this node. Thread-safe and non-blocking. An instance opens at most once.
+ * One instance of a container on this node. Thread-safe and non-blocking. An instance opens at most once.
  *
  * <p>Requests that arrive before it serves are queued; those after a handoff has begun or after termination fail with
  * {@link ErrorCode#NOT_OWNER}. Near the journal limit it moves to the next epoch by itself, which callers see only as

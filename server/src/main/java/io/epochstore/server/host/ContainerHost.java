@@ -84,7 +84,7 @@ public final class ContainerHost implements AutoCloseable {
         boolean anyOpened = false;
         for (int containerId = 0; containerId < supervisors.size(); containerId++) {
             ContainerSupervisor supervisor = supervisors.get(containerId);
-            Optional<ContainerStatus> status = supervisor.getTenure().flatMap(Tenure::getServingStatus);
+            Optional<ContainerStatus> status = supervisor.getInstance().flatMap(ContainerInstance::getServingStatus);
             if (status.isPresent() && !status.get().isDamaged()) {
                 anyOpened |= progressMeters
                         .get(containerId)
@@ -129,8 +129,8 @@ public final class ContainerHost implements AutoCloseable {
         validateContainerId(containerId);
         return supervisors
                 .get(containerId)
-                .getTenure()
-                .flatMap(tenure -> tenure.getServingStatus().map(status -> tenure.toPosition(status.hint())))
+                .getInstance()
+                .flatMap(instance -> instance.getServingStatus().map(status -> instance.toPosition(status.hint())))
                 .orElse(EpochPosition.getDefaultInstance());
     }
 
@@ -149,10 +149,10 @@ public final class ContainerHost implements AutoCloseable {
 
     public List<ServingContainer> getServingContainers() {
         return supervisors.stream()
-                .flatMap(supervisor -> supervisor.getTenure().stream())
-                .flatMap(tenure -> tenure
+                .flatMap(supervisor -> supervisor.getInstance().stream())
+                .flatMap(instance -> instance
                         .getServingStatus()
-                        .map(status -> new ServingContainer(status, tenure.sampleAppendRate(status)))
+                        .map(status -> new ServingContainer(status, instance.sampleAppendRate(status)))
                         .stream())
                 .toList();
     }
@@ -208,7 +208,7 @@ public final class ContainerHost implements AutoCloseable {
         long waitMillis = progressMeters.get(containerId).getWaitMillis();
         boolean failed = supervisor.hasOpenFailure();
         Optional<HostedContainer.Builder> report =
-                failed ? Optional.empty() : supervisor.getTenure().flatMap(ContainerHost::sampleInstance);
+                failed ? Optional.empty() : supervisor.getInstance().flatMap(ContainerHost::sampleInstance);
         if (report.isEmpty() && (failed || waitMillis > 0)) {
             report = Optional.of(HostedContainer.newBuilder()
                     .setState(failed ? HostedContainer.State.FAILED : HostedContainer.State.OPENING));
@@ -223,12 +223,12 @@ public final class ContainerHost implements AutoCloseable {
                         .build());
     }
 
-    private static Optional<HostedContainer.Builder> sampleInstance(Tenure tenure) {
-        return tenure.getServingStatus()
+    private static Optional<HostedContainer.Builder> sampleInstance(ContainerInstance instance) {
+        return instance.getServingStatus()
                 .map(status -> HostedContainer.newBuilder()
                         .setState(HostedContainer.State.SERVING)
-                        .setPosition(tenure.toPosition(status.hint()))
-                        .setLoadBytesPerSecond(tenure.sampleLoad(status))
+                        .setPosition(instance.toPosition(status.hint()))
+                        .setLoadBytesPerSecond(instance.sampleLoad(status))
                         .setAppendCount(status.load().appendCount()));
     }
 

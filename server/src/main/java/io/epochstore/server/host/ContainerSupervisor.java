@@ -45,7 +45,7 @@ final class ContainerSupervisor {
     private final Scheduler scheduler;
     private final Listener listener;
     private final RoleWatch roles;
-    private volatile @Nullable Tenure tenure;
+    private volatile @Nullable ContainerInstance instance;
     private volatile @Nullable EpochPosition sealedPosition;
     private volatile @Nullable EpochPosition claimedPosition;
     private volatile @Nullable RequestException openFailure;
@@ -73,7 +73,7 @@ final class ContainerSupervisor {
     /** Returns the instance that serves or queues requests, or throws {@link RequestException}. */
     Container getContainer() {
         RequestException failure = openFailure;
-        Tenure current = tenure;
+        ContainerInstance current = instance;
         if (failure == null && current != null) {
             return current.getContainer();
         }
@@ -87,8 +87,8 @@ final class ContainerSupervisor {
                 : new RequestException(ErrorReason.CONTAINER_UNAVAILABLE, subject + " is not open yet");
     }
 
-    Optional<Tenure> getTenure() {
-        return Optional.ofNullable(tenure);
+    Optional<ContainerInstance> getInstance() {
+        return Optional.ofNullable(instance);
     }
 
     boolean hasOpenFailure() {
@@ -105,7 +105,7 @@ final class ContainerSupervisor {
 
     /** Returns the status of the instance, whether or not it serves. */
     Optional<ContainerStatus> getStatus() {
-        return getTenure().map(current -> current.getContainer().getStatus());
+        return getInstance().map(current -> current.getContainer().getStatus());
     }
 
     /** Returns whether clients wait for this node to open the container, and another node might open it sooner. */
@@ -126,13 +126,13 @@ final class ContainerSupervisor {
             running = true;
             scheduler.start("supervisor-" + containerId, this::superviseContainer);
         }
-        getTenure().ifPresent(current -> applyAssignmentToInstance(current, role));
+        getInstance().ifPresent(current -> applyAssignmentToInstance(current, role));
     }
 
     /** Seals the serving instance, if any, and redirects its clients to {@code target}. */
     CompletableFuture<EpochPosition> handOff(Member target) {
-        getTenure()
-                .flatMap(Tenure::getServingStatus)
+        getInstance()
+                .flatMap(ContainerInstance::getServingStatus)
                 .ifPresent(
                         status -> context.routingTable().setHandoffRedirect(containerId, target, status.epoch() + 1));
         return sealInstance();
@@ -140,7 +140,7 @@ final class ContainerSupervisor {
 
     /** Hands off a serving instance and closes any other. The position has epoch 0 if none served. */
     CompletableFuture<EpochPosition> sealInstance() {
-        Tenure current = tenure;
+        ContainerInstance current = instance;
         if (current != null && current.getServingStatus().isPresent()) {
             return current.getContainer().handOff().thenApply(hint -> {
                 EpochPosition position =
@@ -166,7 +166,7 @@ final class ContainerSupervisor {
     }
 
     void closeInstance() {
-        getTenure().ifPresent(current -> current.getContainer().close());
+        getInstance().ifPresent(current -> current.getContainer().close());
     }
 
     /** Prevents the creation of further instances. */
@@ -174,7 +174,7 @@ final class ContainerSupervisor {
         stopped = true;
     }
 
-    private synchronized void applyAssignmentToInstance(Tenure current, Role role) {
+    private synchronized void applyAssignmentToInstance(ContainerInstance current, Role role) {
         // After a failover that never completed, clients hold a route that only a later epoch supersedes.
         long minimumEpoch = roles.getEntry().getEpoch();
         if (role == Role.NONE
@@ -230,12 +230,12 @@ final class ContainerSupervisor {
     }
 
     private synchronized Container createInstance() {
-        var created = new Tenure(
+        var created = new ContainerInstance(
                 context.factory().createContainer(containerId, roles.getEntry().getLoadBytesPerSecond()),
                 getRestoreCount(),
                 roles.getEntry().getLoadBytesPerSecond(),
                 context.clock());
-        tenure = created;
+        instance = created;
         retentionPaused = false;
         roles.clearChange();
         applyAssignmentToInstance(created, stopped ? Role.NONE : roles.getRole());
@@ -259,7 +259,7 @@ final class ContainerSupervisor {
             }
         }
         Termination termination = scheduler.await(container.getTermination());
-        tenure = null;
+        instance = null;
         LOG.info("Container {} stopped: {}", containerId, termination.reason());
         listener.onStateChange();
         return termination;
@@ -282,7 +282,7 @@ final class ContainerSupervisor {
         ContainerStatus status = scheduler.await(container.open(hint));
         long durationMillis = stopwatch.elapsed().toMillis();
         openFailure = null;
-        getTenure().ifPresent(current -> claimedPosition = current.toPosition(status.hint()));
+        getInstance().ifPresent(current -> claimedPosition = current.toPosition(status.hint()));
         context.routingTable().mergeServingRoute(containerId, context.self(), status.epoch());
         context.metrics().recordTakeover(planned, stopwatch.elapsed(), status.takeover());
         listener.onTakeover(TakeoverReport.newBuilder()

@@ -9,7 +9,7 @@ import io.epochstore.server.assignment.EpochPositions;
 import java.util.Optional;
 
 /** One container instance on this node, with its measured load. Thread-safe. */
-final class Tenure {
+final class ContainerInstance {
     /** The fixed cost of an append, as the payload size that costs about the same. */
     private static final int APPEND_OVERHEAD_BYTES = 1024;
 
@@ -22,7 +22,7 @@ final class Tenure {
     private final RateMeter appendMeter;
 
     /** Starts from the previous owner's load, so that a container does not appear idle after a move. */
-    Tenure(Container container, long restoreCount, long initialLoadBytesPerSecond, Clock clock) {
+    ContainerInstance(Container container, long restoreCount, long initialLoadBytesPerSecond, Clock clock) {
         this.container = container;
         this.restoreCount = restoreCount;
         this.loadMeter = new RateMeter(initialLoadBytesPerSecond, clock);
