@@ -1,6 +1,6 @@
 # What the container simulation found
 
-The method is in [testing.md](../docs/testing.md#simulation). No run lost an acknowledged byte or returned a wrong one. After the fixes below,
+The method is in [testing.md](../docs/testing.md#container-simulation). No run lost an acknowledged byte or returned a wrong one. After the fixes below,
 the unused seeds 2,001 to 4,000 passed at commit 96e0ee2, with 42,964 takeovers.
 
 ## Defects in the product

@@ -8,9 +8,11 @@ import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.server.simulation.History.DuplicateMembers;
 import io.epochstore.server.simulation.History.Failover;
 import io.epochstore.simulator.Simulation;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +27,7 @@ final class AssignmentObserver {
     private final Simulation simulation;
     private final History history;
     private final Map<Long, String> hostsByIncarnation = new HashMap<>();
+    private final Map<Long, String> nodeIdsByIncarnation = new HashMap<>();
     private Assignment assignment = Assignment.getDefaultInstance();
 
     AssignmentObserver(Simulation simulation, History history) {
@@ -41,7 +44,13 @@ final class AssignmentObserver {
         return hostsByIncarnation.getOrDefault(incarnation, "");
     }
 
-    List<Long> getLiveMembers() {
+    long countContainers(String nodeId) {
+        return assignment.getContainersList().stream()
+                .filter(entry -> nodeId.equals(nodeIdsByIncarnation.get(entry.getOwner())))
+                .count();
+    }
+
+    private List<Long> getLiveMembers() {
         return assignment.getMembersList().stream()
                 .filter(MemberEntry::getLive)
                 .map(entry -> entry.getMember().getIncarnation())
@@ -59,8 +68,13 @@ final class AssignmentObserver {
         } catch (InvalidProtocolBufferException failure) {
             throw new AssertionError("the assignment is malformed", failure);
         }
+        Set<String> liveNodeIds = new HashSet<>();
         for (MemberEntry entry : assignment.getMembersList()) {
             Member member = entry.getMember();
+            nodeIdsByIncarnation.put(member.getIncarnation(), member.getNodeId());
+            if (entry.getLive() && !liveNodeIds.add(member.getNodeId())) {
+                history.addEvent(new DuplicateMembers(member.getNodeId(), simulation.getElapsedTime()));
+            }
             hostsByIncarnation.put(
                     member.getIncarnation(),
                     HostAndPort.fromString(member.getPeerAddress()).getHost());

@@ -2,6 +2,7 @@ package io.epochstore.server.simulation;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.Subscription;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.Call;
@@ -45,8 +46,9 @@ final class ClientSession {
         for (int count = choices.random().nextInt(2, 6); count > 0; count--) {
             repeatTask("writer", 10, 500, () -> new WriterScenario(workload, history, endpoint, client).runScenario());
         }
-        repeatTask("reader", 100, 3000, this::startRead);
+        repeatTask("reader", 100, 3000, () -> startRead(workload.drawSegmentId()));
         repeatTask("subscriber", 2000, 10_000, () -> startSubscription(closesEarly));
+        repeatTask("segment lifecycle", 1000, 10_000, this::runSegmentLifecycle);
         if (closesEarly) {
             scheduler.sleep(choices.drawDuration(1000, 30_000));
         } else {
@@ -59,6 +61,10 @@ final class ClientSession {
         closed = true;
     }
 
+    void startReads(List<Long> segmentIds) {
+        scheduler.start("reader", () -> segmentIds.forEach(this::startRead));
+    }
+
     private void repeatTask(String name, int minPauseMillis, int maxPauseMillis, Runnable step) {
         workload.startLoadTask(endpoint, name, () -> {
             while (!closed && !workload.isStopping()) {
@@ -68,8 +74,23 @@ final class ClientSession {
         });
     }
 
-    private void startRead() {
-        long segmentId = workload.drawSegmentId();
+    /** Creates, seals and deletes a segment. No retry may be refused because its earlier attempt was applied. */
+    private void runSegmentLifecycle() {
+        String name = "temporary-" + choices.random().nextLong();
+        SegmentInfo created = awaitRequest("creation of " + name, client.createSegment(name)).result;
+        if (created != null) {
+            awaitRequest("seal of " + name, client.sealSegment(created.segmentId()));
+            awaitRequest("deletion of " + name, client.deleteSegment(created.segmentId()));
+        }
+    }
+
+    private <T> Call<T> awaitRequest(String description, CompletableFuture<T> request) {
+        Call<T> call = history.recordCall(Call.Kind.REQUEST, description, request);
+        scheduler.awaitCompletion(request);
+        return call;
+    }
+
+    private void startRead(long segmentId) {
         long minLength = workload.getAcknowledgedLength(segmentId);
         long offset = drawOffset(segmentId);
         int maxLength = choices.drawMagnitude(1, 100_000);

@@ -7,10 +7,10 @@ import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.SeedRunner;
 import io.epochstore.simulator.Simulation;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /** One run: the cluster starts, clients work through faults, the faults end, and every segment is read. */
 final class ClusterSimulation {
@@ -18,13 +18,6 @@ final class ClusterSimulation {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-    private static final Set<FaultKind> UNSUPPORTED_FAULTS = EnumSet.of(
-            FaultKind.NODE_ISOLATED,
-            FaultKind.NODE_WITHOUT_PEERS,
-            FaultKind.NODE_WITHOUT_SOME_HOSTS,
-            FaultKind.NODE_WITHOUT_CLIENTS,
-            FaultKind.NODE_WITHOUT_ONE_CLIENT,
-            FaultKind.CONNECTION_STALLS);
     private static final long MAX_EVENT_COUNT = 10_000_000;
 
     private final Simulation simulation;
@@ -37,7 +30,7 @@ final class ClusterSimulation {
 
     record Result(History history, long fingerprint) {}
 
-    private ClusterSimulation(Simulation simulation, History history, Scheduler scheduler) {
+    private ClusterSimulation(Simulation simulation, History history, Scheduler scheduler, int minNodeCount) {
         this.simulation = simulation;
         this.history = history;
         this.choices = new RandomChoices(simulation.newRandom());
@@ -45,43 +38,51 @@ final class ClusterSimulation {
         this.cluster = new SimulatedCluster(
                 simulation,
                 history,
-                choices.random().nextInt(3, 6),
+                choices.random().nextInt(minNodeCount, 7),
                 choices.random().nextInt(2, 9));
         cluster.startProcesses();
         this.workload = new Workload(simulation, cluster, history);
         this.injector = new FaultInjector(simulation, cluster, workload, history);
     }
 
-    /** Prints the lowest failing seed from {@code arguments[0]} to {@code arguments[1]}, for {@code mutants/check}. */
+    /** Prints the lowest failing seed, for {@code mutants/check}. Arguments: first seed, last seed, optional fault kind. */
     public static void main(String[] arguments) {
+        LongFunction<Result> run = arguments.length > 2
+                ? seed -> runSeed(seed, FaultKind.valueOf(arguments[2]))
+                : ClusterSimulation::runSeed;
         SeedRunner.exitOnFirstFailure(
                 Long.parseLong(arguments[0]),
                 Long.parseLong(arguments[1]),
-                seed -> Invariant.checkAll(runSeed(seed).history()));
+                seed -> Invariant.checkAll(run.apply(seed).history()));
     }
 
     /** Every third seed has overlapping faults. The others take the kinds of single fault in turn. */
     static Result runSeed(long seed) {
+        if (seed % 3 == 0) {
+            return runSeed(seed, 2, ClusterSimulation::runOverlappingFaults);
+        }
+        List<FaultKind> kinds = FaultKind.listSingleFaults();
+        FaultKind kind = kinds.get(Math.floorMod(seed - seed / 3, kinds.size()));
+        return runSeed(seed, kind);
+    }
+
+    static Result runSeed(long seed, FaultKind kind) {
+        return runSeed(seed, kind.getMinNodeCount(), run -> run.runSingleFault(kind));
+    }
+
+    private static Result runSeed(long seed, int minNodeCount, Consumer<ClusterSimulation> faultPhase) {
         var simulation = new Simulation(seed, MAX_EVENT_COUNT);
         var history = new History(simulation);
         new RunLog(simulation, history)
-                .captureDuring(() -> simulation.run(environment ->
-                        new ClusterSimulation(simulation, history, environment.scheduler()).runScenario(seed)));
+                .captureDuring(() -> simulation.run(
+                        environment -> new ClusterSimulation(simulation, history, environment.scheduler(), minNodeCount)
+                                .runScenario(faultPhase)));
         return new Result(history, simulation.getFingerprint());
     }
 
-    private void runScenario(long seed) {
+    private void runScenario(Consumer<ClusterSimulation> faultPhase) {
         scheduler.await(workload.createSegments());
-        if (seed % 3 == 0) {
-            runOverlappingFaults();
-        } else {
-            List<FaultKind> kinds = FaultKind.listSingleFaults();
-            FaultKind kind = kinds.get(Math.floorMod(seed - seed / 3, kinds.size()));
-            runSingleFault(
-                    UNSUPPORTED_FAULTS.contains(kind) && !Boolean.getBoolean("simulation.allFaults")
-                            ? FaultKind.CRASH
-                            : kind);
-        }
+        faultPhase.accept(this);
         workload.stopClients();
         if (waitUntil(workload::haveLoadTasksEnded)) {
             var _ = workload.sealAndReadSegments();
@@ -107,10 +108,10 @@ final class ClusterSimulation {
         for (int count = choices.drawMagnitude(3, 15); count > 0; count--) {
             scheduler.sleep(choices.drawDuration(100, 8000));
             Duration duration = choices.drawDuration(500, 20_000);
-            injector.injectFault(choices.drawElement(List.of(FaultKind.values())), duration);
+            injector.injectFault(choices.drawElement(FaultKind.listOverlappingFaults()), duration);
             endTime = Comparators.max(endTime, simulation.getElapsedTime().plus(duration));
         }
-        scheduler.sleep(endTime.minus(simulation.getElapsedTime()).plusSeconds(2));
+        scheduler.sleep(endTime.minus(simulation.getElapsedTime()).plus(choices.drawDuration(2000, 15_000)));
     }
 
     /** Returns false if {@code condition} does not hold within {@link #RECOVERY_TIMEOUT}. */

@@ -7,13 +7,15 @@ import io.epochstore.simulator.SeedRunner;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** To run other seeds, or to replay one: {@code -Dsimulation.firstSeed=N -Dsimulation.clusterSeedCount=M}. */
+@Isolated("It occupies every core and the common pool, which would delay the timers of tests with real nodes")
 class ClusterSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
-    private static final long SEED_COUNT = Long.getLong("simulation.clusterSeedCount", 40);
+    private static final long SEED_COUNT = Long.getLong("simulation.clusterSeedCount", 45);
 
     @Test
     void invariantsHoldUnderFaults() {

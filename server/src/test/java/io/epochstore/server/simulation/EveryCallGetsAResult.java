@@ -1,13 +1,13 @@
 package io.epochstore.server.simulation;
 
 import com.google.common.collect.Iterables;
-import io.epochstore.server.simulation.History.Append;
 import io.epochstore.server.simulation.History.Call;
+import io.epochstore.server.simulation.History.Fault;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 
-/** An append ends within its timeout whatever fails. Every other call and every blocked task ends after the faults do. */
+/** A request ends within its timeout whatever fails. Every other call and every blocked task ends after the faults do. */
 final class EveryCallGetsAResult implements Invariant {
     @Override
     public void checkHistory(History history) {
@@ -23,9 +23,9 @@ final class EveryCallGetsAResult implements Invariant {
         // The client checks the age of its appends ten times in a timeout.
         Duration limit =
                 history.getRequestTimeout().multipliedBy(11).dividedBy(10).plusMillis(100);
-        for (Append append : history.getEvents(Append.class)) {
-            Call<?> call = append.call();
-            require(call == null || call.getDuration().compareTo(limit) <= 0, "%s exceeds its timeout", call);
+        if (history.getEvents(Fault.class).stream().noneMatch(fault -> fault.kind() == FaultKind.CLIENT_PAUSE)) {
+            history.getRequests()
+                    .forEach(call -> require(call.getDuration().compareTo(limit) <= 0, "%s exceeds %s", call, limit));
         }
     }
 }

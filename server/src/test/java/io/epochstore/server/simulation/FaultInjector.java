@@ -47,7 +47,7 @@ final class FaultInjector {
         this.workload = workload;
         this.history = history;
         this.choices = new RandomChoices(simulation.newRandom());
-        this.storeFaults = new StoreFaults(network);
+        this.storeFaults = new StoreFaults(network, choices);
         this.allHosts = ImmutableList.<String>builder()
                 .addAll(cluster.getNodeHosts())
                 .addAll(workload.getClientHosts())
@@ -70,6 +70,9 @@ final class FaultInjector {
                 : controller;
         LOG.info("{} of {} starts", kind, victim);
         List<String> faultyHosts = new ArrayList<>(kind.justifiesFailover() ? List.of(victim) : List.of());
+        if (choices.drawOneIn(5)) {
+            workload.requestBulkPayloads();
+        }
         Cancellable fault = startFault(kind, victim, controller, faultyHosts);
         history.addEvent(new Fault(kind, faultyHosts, simulation.getElapsedTime(), duration));
         simulation.schedule(duration, () -> {
@@ -92,7 +95,7 @@ final class FaultInjector {
                         stopNode(victim, node::kill));
             case TERMINATION -> stopNode(victim, node::terminate);
             case DRAIN -> {
-                workload.drainNode(node.getMember());
+                workload.drainNode(victim);
                 yield node::kill;
             }
             case PAUSE -> {
@@ -105,20 +108,26 @@ final class FaultInjector {
             }
             case DUPLICATE_NODE_ID -> {
                 faultyHosts.add("duplicate-" + duplicateCount++);
-                yield cluster.startNode(faultyHosts.getLast(), victim)::kill;
+                SimulatedNode duplicate = cluster.startNode(faultyHosts.getLast(), victim);
+                Cancellable drain =
+                        simulation.schedule(choices.drawDuration(5000, 40_000), () -> workload.drainNode(victim));
+                yield combineFaults(drain, duplicate::kill, node::kill);
             }
             case ABORTED_HANDOFF -> abortHandoff(node);
             case NODE_ISOLATED -> partitionHost(victim, allHosts);
-            case NODE_WITHOUT_PEERS -> partitionHost(victim, cluster.getNodeHosts());
-            case NODE_WITHOUT_ONE_PEER -> {
-                faultyHosts.add(drawOtherNode(victim));
-                yield partitionHost(victim, List.of(faultyHosts.getLast()));
-            }
+            case NODE_WITHOUT_PEERS -> partitionNode(victim, cluster.getNodeHosts(), faultyHosts);
+            case NODE_WITHOUT_ONE_PEER -> partitionNode(victim, List.of(drawOtherNode(victim)), faultyHosts);
             case NODE_WITHOUT_CLIENTS -> partitionHost(victim, clients);
             case NODE_WITHOUT_ONE_CLIENT -> partitionHost(victim, List.of(choices.drawElement(clients)));
+            case CREDENTIALS_REFUSED -> {
+                node.setRefusedHosts(choices.drawOneIn(2) ? clients : List.of(choices.drawElement(clients)));
+                // A stream is authenticated only when it starts.
+                clients.forEach(network::resetConnections);
+                yield () -> node.setRefusedHosts(List.of());
+            }
             case NODE_WITHOUT_ZOOKEEPER -> partitionHost(victim, List.of(SimulatedZooKeeper.HOST));
             case NODE_WITHOUT_STORE -> partitionHost(victim, List.of(STORE_HOST));
-            case NODE_WITHOUT_SOME_HOSTS -> partitionHost(victim, drawHosts());
+            case NODE_WITHOUT_SOME_HOSTS -> partitionNode(victim, drawHosts(), faultyHosts);
             case CRASH_WITH_CONTROLLER_WITHOUT_ZOOKEEPER -> {
                 faultyHosts.add(controller);
                 yield combineFaults(
@@ -137,10 +146,19 @@ final class FaultInjector {
                 network.stallConnections(victim, allHosts, 20_000);
                 yield () -> {};
             }
-            case LOG_PUT_FAILURE -> storeFaults.failLogPuts(victim, choices.drawOneIn(2));
+            case LOG_PUT_FAILURE ->
+                // A move to the victim would succeed, and stall the container for a second time.
+                combineFaults(workload.preventMovesTo(victim), storeFaults.failLogPuts(victim, choices.drawOneIn(2)));
+            case STORE_ERRORS -> storeFaults.failRandomRequests();
             case CLIENT_ISOLATED -> {
                 faultyHosts.add(choices.drawElement(clients));
                 yield partitionHost(faultyHosts.getLast(), cluster.getNodeHosts());
+            }
+            case CLIENT_PAUSE -> {
+                Endpoint client = choices.drawElement(workload.getClientEndpoints());
+                faultyHosts.add(client.host());
+                client.process().pause();
+                yield client.process()::resume;
             }
             case ZOOKEEPER_OUTAGE -> restartZooKeeper(zooKeeper.takeSnapshot());
             case ZOOKEEPER_DATA_LOSS -> restartZooKeeper(SimulatedZooKeeper.Snapshot.EMPTY);
@@ -167,22 +185,27 @@ final class FaultInjector {
         }
     }
 
+    /** Reads receive the owner's redirect on a connection of their own, while replies to earlier appends are delayed. */
     private Cancellable abortHandoff(SimulatedNode target) {
         for (int containerId = 0; containerId < cluster.getRecord().containerCount(); containerId++) {
             workload.moveContainer(containerId, target.getMember().getNodeId());
         }
+        getPeers(target.getEndpoint().host())
+                .forEach(owner -> network.stallConnections(owner, workload.getClientHosts(), 2500));
         SimulatedProcess process = target.getEndpoint().process();
-        Runnable stopTarget = choices.drawOneIn(2) ? target::kill : process::pause;
-        List<Cancellable> pendingStops = new ArrayList<>();
+        List<Cancellable> pendingSteps = new ArrayList<>();
+        var handoff = new SimulatedCluster.ReceivedCall(
+                target.getEndpoint(), PeerServiceGrpc.getHandOffMethod().getFullMethodName());
         Cancellable observer = cluster.addCallObserver(call -> {
-            if (call.caller().equals(target.getEndpoint())
-                    && call.fullMethodName()
-                            .equals(PeerServiceGrpc.getHandOffMethod().getFullMethodName())) {
-                network.stallConnections(call.server().host(), workload.getClientHosts(), 2500);
-                pendingStops.add(simulation.schedule(choices.drawDuration(1, 200), stopTarget));
+            if (call.equals(handoff) && pendingSteps.isEmpty()) {
+                pendingSteps.add(simulation.schedule(choices.drawDuration(1, 200), process::pause));
+                pendingSteps.add(simulation.schedule(choices.drawDuration(1, 200), workload::readAllSegments));
+                if (choices.drawOneIn(2)) {
+                    pendingSteps.add(simulation.schedule(choices.drawDuration(100, 1500), target::kill));
+                }
             }
         });
-        return combineFaults(observer, () -> pendingStops.forEach(Cancellable::cancel), process::resume);
+        return combineFaults(observer, () -> pendingSteps.forEach(Cancellable::cancel), process::resume);
     }
 
     private Cancellable restartZooKeeper(SimulatedZooKeeper.Snapshot snapshot) {
@@ -191,6 +214,16 @@ final class FaultInjector {
         }
         zooKeeper.stopServer();
         return () -> zooKeeper.startServer(snapshot);
+    }
+
+    /** Unless {@code victim} loses several of its peers, and most, either end of each broken link may be at fault. */
+    private Cancellable partitionNode(String victim, List<String> others, List<String> faultyHosts) {
+        List<String> lostPeers =
+                getPeers(victim).stream().filter(others::contains).toList();
+        if (lostPeers.size() <= Math.max(1, getPeers(victim).size() / 2)) {
+            faultyHosts.addAll(lostPeers);
+        }
+        return partitionHost(victim, others);
     }
 
     private Cancellable partitionHost(String host, List<String> others) {
@@ -227,9 +260,13 @@ final class FaultInjector {
     }
 
     private String drawOtherNode(String host) {
-        return choices.drawElement(cluster.getNodeHosts().stream()
+        return choices.drawElement(getPeers(host));
+    }
+
+    private List<String> getPeers(String host) {
+        return cluster.getNodeHosts().stream()
                 .filter(other -> !other.equals(host))
-                .toList());
+                .toList();
     }
 
     private static Cancellable combineFaults(Cancellable... faults) {

@@ -16,7 +16,7 @@ enum FaultKind {
     PAUSE,
     /** A pause during which the victim's clocks stop. */
     SUSPENSION,
-    /** A second process with the victim's node id runs on another host. */
+    /** A second process with the victim's node id runs on another host, and may be drained. At the end both are killed. */
     DUPLICATE_NODE_ID,
     /** The victim is killed or paused as a handoff's target while the owner seals, and the owner's replies are delayed. */
     ABORTED_HANDOFF,
@@ -25,6 +25,8 @@ enum FaultKind {
     NODE_WITHOUT_ONE_PEER,
     NODE_WITHOUT_CLIENTS,
     NODE_WITHOUT_ONE_CLIENT,
+    /** The victim refuses the credentials of one client, or of all. */
+    CREDENTIALS_REFUSED,
     NODE_WITHOUT_ZOOKEEPER,
     NODE_WITHOUT_STORE,
     /** The victim loses its links to a random subset of all hosts. */
@@ -39,7 +41,10 @@ enum FaultKind {
     CONNECTION_STALLS,
     /** Of the victim's store requests, only the PUTs of log chunks fail or hang. */
     LOG_PUT_FAILURE,
+    /** Of all store requests, 5% fail or lose their response. */
+    STORE_ERRORS,
     CLIENT_ISOLATED,
+    CLIENT_PAUSE,
     ZOOKEEPER_OUTAGE,
     ZOOKEEPER_DATA_LOSS,
     /** ZooKeeper restarts from an older snapshot. */
@@ -51,9 +56,25 @@ enum FaultKind {
     /** Returns whether the victim may lose its containers without a handoff. */
     boolean justifiesFailover() {
         return switch (this) {
-            case CLIENT_ISOLATED, ZOOKEEPER_OUTAGE, ZOOKEEPER_DATA_LOSS, ZOOKEEPER_ROLLBACK -> false;
+            case STORE_ERRORS,
+                    CLIENT_ISOLATED,
+                    CLIENT_PAUSE,
+                    ZOOKEEPER_OUTAGE,
+                    ZOOKEEPER_DATA_LOSS,
+                    ZOOKEEPER_ROLLBACK -> false;
             default -> true;
         };
+    }
+
+    /** Returns the size of the smallest cluster that tolerates this fault. */
+    int getMinNodeCount() {
+        // The first impairs two nodes. In the second, two nodes without a link cannot compare their other links.
+        return this == CRASH_WITH_CONTROLLER_WITHOUT_ZOOKEEPER || this == NODE_WITHOUT_SOME_HOSTS ? 3 : 2;
+    }
+
+    /** Omits refused credentials, which are a permanent failure if no reachable node accepts them. */
+    static List<FaultKind> listOverlappingFaults() {
+        return List.copyOf(EnumSet.complementOf(EnumSet.of(CREDENTIALS_REFUSED)));
     }
 
     /** Returns the kinds that, alone, leave a healthy node that every client, the store and ZooKeeper can reach. */

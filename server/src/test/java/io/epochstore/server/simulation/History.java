@@ -29,10 +29,11 @@ final class History {
     /** One call of the client's API. */
     static final class Call<T> implements Event {
         enum Kind {
-            /** An append, open, read or query. */
+            /** An append, or any other request about a segment. */
             REQUEST,
             /** An append or open of a writer that another one may fence. */
             CONTENDED_REQUEST,
+            CONNECT,
             ADMINISTRATIVE,
             SUBSCRIPTION,
             /** A task of the workload, with its blocking calls. */
@@ -106,6 +107,12 @@ final class History {
             Call<Long> completion)
             implements Event {}
 
+    /** An assignment in which two live members have {@code nodeId}. */
+    record DuplicateMembers(String nodeId, Duration time) implements Event {}
+
+    /** A successful drain, and how many containers the processes of {@code nodeId} owned when it returned. */
+    record Drain(String nodeId, long ownedContainerCount) implements Event {}
+
     record ConvergenceTimeout(String assignment) implements Event {}
 
     /** A member that lost its live state, or a container without a handoff. */
@@ -132,6 +139,13 @@ final class History {
     List<Call<?>> getCalls() {
         return eventsByType.get(Call.class).stream()
                 .<Call<?>>map(call -> (Call<?>) call)
+                .toList();
+    }
+
+    /** Returns the calls that the request timeout limits. */
+    List<Call<?>> getRequests() {
+        return getCalls().stream()
+                .filter(call -> call.kind == Call.Kind.REQUEST || call.kind == Call.Kind.CONTENDED_REQUEST)
                 .toList();
     }
 

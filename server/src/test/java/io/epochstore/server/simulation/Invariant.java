@@ -14,6 +14,7 @@ interface Invariant extends NamedInvariant<History> {
                         new FlushMeansDurable(),
                         new ReadsReturnAcknowledgedBytes(),
                         new SubscriptionsSkipNothing(),
+                        new NodeIdNamesOneProcess(),
                         new HealthyNodesAreNotFailedOver(),
                         new StallsAreBounded(),
                         new ClusterConverges())

@@ -27,7 +27,7 @@ final class SimulatedCluster {
     private final Map<String, SimulatedNode> latestNodesByHost = new HashMap<>();
     private final List<Consumer<ReceivedCall>> callObservers = new ArrayList<>();
 
-    record ReceivedCall(Endpoint caller, Endpoint server, String fullMethodName) {}
+    record ReceivedCall(Endpoint caller, String fullMethodName) {}
 
     SimulatedCluster(Simulation simulation, History history, int nodeCount, int containerCount) {
         this.simulation = simulation;
@@ -65,8 +65,8 @@ final class SimulatedCluster {
 
     ManagedChannel openChannel(Endpoint client, String address, Connection.Timeouts timeouts) {
         SimulatedCall.ServiceDirectory services = (server, method) -> {
-            callObservers.forEach(observer -> observer.accept(new ReceivedCall(client, server, method)));
-            return getNode(server.host()).getMethod(method);
+            callObservers.forEach(observer -> observer.accept(new ReceivedCall(client, method)));
+            return getNode(server.host()).getMethod(client, method);
         };
         return new SimulatedChannel(network, services, client, address, timeouts);
     }

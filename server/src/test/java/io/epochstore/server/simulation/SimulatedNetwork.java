@@ -59,7 +59,7 @@ final class SimulatedNetwork {
     void stallConnections(String host, List<String> peers, int maxMillis) {
         for (Connection connection : connections) {
             if (connection.hasHost(host) && peers.stream().anyMatch(connection::hasHost) && choices.drawOneIn(2)) {
-                connection.losePackets(host, choices.drawDuration(100, maxMillis));
+                connection.losePackets(host, choices.drawDuration(500, maxMillis));
             }
         }
     }

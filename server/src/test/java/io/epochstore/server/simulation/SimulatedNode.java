@@ -5,19 +5,23 @@ import static java.util.Objects.requireNonNull;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.protocol.ClusterIdInterceptor;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
 import io.epochstore.server.NodeAssembly;
 import io.epochstore.server.NodePlatform;
-import io.epochstore.server.listener.TestInterceptors;
+import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.rpc.PeerChannelFactory;
+import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.simulator.TrackingAllocator;
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerMethodDefinition;
+import io.grpc.Status;
 import io.grpc.util.MutableHandlerRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
@@ -39,6 +43,7 @@ final class SimulatedNode {
     private final Member member;
     private final NodeAssembly assembly;
     private final MutableHandlerRegistry methods = new MutableHandlerRegistry();
+    private List<String> refusedHosts = List.of();
 
     SimulatedNode(SimulatedCluster cluster, Endpoint endpoint, String nodeId) {
         this.cluster = cluster;
@@ -63,8 +68,9 @@ final class SimulatedNode {
                 new PeerChannels());
         ClusterRecord record = cluster.getRecord();
         this.assembly = new NodeAssembly(member, "", record, ContainerConfig.DEFAULT, platform);
-        List<ServerInterceptor> interceptors =
-                TestInterceptors.createInterceptors(record.clusterId().toString());
+        List<ServerInterceptor> interceptors = List.of(
+                new AccessInterceptor(ListenerSecurity.NONE),
+                new ClusterIdInterceptor(record.clusterId().toString()));
         assembly.getServices()
                 .forEach(service -> methods.addService(ServerInterceptors.intercept(service, interceptors)));
     }
@@ -81,12 +87,24 @@ final class SimulatedNode {
         return !endpoint.process().isKilled();
     }
 
-    ServerMethodDefinition<?, ?> getMethod(String fullMethodName) {
-        return requireNonNull(methods.lookupMethod(fullMethodName), fullMethodName);
+    /** Makes this node refuse the calls from {@code hosts}, as if it lacked their tokens. */
+    void setRefusedHosts(List<String> hosts) {
+        refusedHosts = hosts;
+    }
+
+    ServerMethodDefinition<?, ?> getMethod(Endpoint caller, String fullMethodName) {
+        ServerMethodDefinition<?, ?> method = requireNonNull(methods.lookupMethod(fullMethodName), fullMethodName);
+        return refusedHosts.contains(caller.host()) ? createRefusingMethod(method) : method;
     }
 
     /** Joins the cluster in the background, and exits if the store is unavailable. */
     void start() {
+        Futures.addListener(assembly.getFailure(), () -> {
+            LOG.error(
+                    "The node stopped although its configuration is correct",
+                    assembly.getFailure().resultNow());
+            kill();
+        });
         endpoint.getScheduler().start("main", () -> {
             try {
                 assembly.joinCluster(CompletableFuture.allOf());
@@ -109,6 +127,16 @@ final class SimulatedNode {
 
     void kill() {
         cluster.getNetwork().killProcess(endpoint);
+    }
+
+    /** Real authentication needs a TLS session. */
+    private <Q, R> ServerMethodDefinition<Q, R> createRefusingMethod(ServerMethodDefinition<Q, R> method) {
+        return method.withServerCallHandler((call, _) -> {
+            if (AccessInterceptor.isForwardable(call.getMethodDescriptor())) {
+                assembly.getClientActivity().recordRefusal();
+            }
+            return AccessInterceptor.refuseCall(call, Status.UNAUTHENTICATED);
+        });
     }
 
     private final class PeerChannels extends Deadline.Ticker implements PeerChannelFactory {

@@ -8,6 +8,7 @@ import io.epochstore.runtime.SerialExecutor;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -65,6 +66,11 @@ final class SimulatedTransport implements NodeTransport {
     public Channel getChannel(String address, int connectionIndex) {
         return channels.row(address)
                 .computeIfAbsent(connectionIndex, _ -> cluster.openChannel(endpoint, address, TIMEOUTS));
+    }
+
+    @Override
+    public void resetChannel(String address, int connectionIndex) {
+        Optional.ofNullable(channels.remove(address, connectionIndex)).ifPresent(ManagedChannel::shutdownNow);
     }
 
     @Override

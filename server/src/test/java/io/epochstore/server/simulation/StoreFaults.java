@@ -4,6 +4,7 @@ import static io.epochstore.server.simulation.SimulatedCluster.STORE_HOST;
 
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Cancellable;
+import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
@@ -11,7 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Makes store requests follow the link faults of the network, and fails the log PUTs of chosen hosts. */
+/** Makes store requests follow the link faults of the network, and injects the store's own faults. */
 final class StoreFaults {
     /** The stall timeout of the production store client. */
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
@@ -19,9 +20,12 @@ final class StoreFaults {
     private static final StoreFault FAILURE = new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT);
 
     private final SimulatedNetwork network;
+    private final RandomChoices choices;
     private final Map<String, Duration> logFailureDelaysByHost = new HashMap<>();
+    private int randomFaultCount;
 
-    StoreFaults(SimulatedNetwork network) {
+    StoreFaults(SimulatedNetwork network, RandomChoices choices) {
+        this.choices = choices;
         this.network = network;
     }
 
@@ -29,6 +33,12 @@ final class StoreFaults {
     Cancellable failLogPuts(String host, boolean byTimeout) {
         logFailureDelaysByHost.put(host, byTimeout ? ATTEMPT_TIMEOUT : Duration.ZERO);
         return () -> logFailureDelaysByHost.remove(host);
+    }
+
+    /** Fails some requests of every host until the result is cancelled. */
+    Cancellable failRandomRequests() {
+        randomFaultCount++;
+        return () -> randomFaultCount--;
     }
 
     StoreFault chooseFault(StoreRequest request) {
@@ -47,6 +57,9 @@ final class StoreFaults {
         if (logPut && logFailureDelaysByHost.containsKey(host)) {
             network.schedule(logFailureDelaysByHost.get(host), () -> outcome.complete(FAILURE));
             return new StoreFault.Defer(outcome);
+        }
+        if (randomFaultCount > 0 && choices.drawOneIn(20)) {
+            return choices.drawOneIn(2) ? FAILURE : new StoreFault.LoseResponse();
         }
         return new StoreFault.None();
     }

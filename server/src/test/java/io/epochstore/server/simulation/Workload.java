@@ -1,11 +1,15 @@
 package io.epochstore.server.simulation;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
-import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.Cancellable;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.Call;
+import io.epochstore.server.simulation.History.Drain;
 import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.Simulation;
 import java.time.Duration;
@@ -13,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -28,6 +33,8 @@ final class Workload {
     private final List<Long> segmentIds = new ArrayList<>();
     private final Map<Long, Long> acknowledgedLengths = new HashMap<>();
     private final List<CompletableFuture<Void>> loadTasks = new ArrayList<>();
+    private final Multiset<String> excludedMoveTargets = HashMultiset.create();
+    private final Map<String, ClientSession> sessionsByHost = new TreeMap<>();
     private final Endpoint operatorEndpoint;
     private final CompletableFuture<EpochstoreClient> operator;
     private int remainingBulkPayloadCount;
@@ -44,7 +51,10 @@ final class Workload {
                 .toList();
         this.operatorEndpoint = new Endpoint("operator", simulation.startProcess("operator"));
         this.operator = connectClient(operatorEndpoint, createConfig());
-        this.remainingBulkPayloadCount = choices.drawOneIn(4) ? 4 : 0;
+    }
+
+    List<Endpoint> getClientEndpoints() {
+        return endpoints;
     }
 
     List<String> getClientHosts() {
@@ -52,7 +62,7 @@ final class Workload {
     }
 
     CompletableFuture<Void> createSegments() {
-        int segmentCount = choices.random().nextInt(1, 2 * cluster.getRecord().containerCount() + 1);
+        int segmentCount = choices.drawMagnitude(1, 2 * cluster.getRecord().containerCount());
         return startTask(operatorEndpoint, "creation of the segments", () -> {
             Scheduler scheduler = operatorEndpoint.getScheduler();
             EpochstoreClient client = scheduler.await(operator);
@@ -70,12 +80,18 @@ final class Workload {
         for (Endpoint endpoint : endpoints) {
             var _ = startTask(endpoint, "client process", () -> {
                 while (!stopping) {
-                    ClientConfig config =
-                            createConfig().setRequestTimeout(requestTimeout).setLinger(choices.drawDuration(1, 10));
+                    ClientConfig config = createConfig()
+                            .setRequestTimeout(requestTimeout)
+                            .setAppendBufferBytes(choices.drawMagnitude(20_000, 100 << 20))
+                            .setSubscriptionWindowBytes(choices.drawMagnitude(4000, 8 << 20))
+                            .setLinger(choices.drawDuration(1, 10));
                     CompletableFuture<EpochstoreClient> client = connectClient(endpoint, config);
+                    history.recordCall(Call.Kind.CONNECT, "connection", client);
                     endpoint.getScheduler().awaitCompletion(client);
                     if (!client.isCompletedExceptionally()) {
-                        new ClientSession(this, history, endpoint, client.resultNow()).runSession();
+                        var session = new ClientSession(this, history, endpoint, client.resultNow());
+                        sessionsByHost.put(endpoint.host(), session);
+                        session.runSession();
                     }
                 }
             });
@@ -105,6 +121,10 @@ final class Workload {
         });
     }
 
+    void readAllSegments() {
+        sessionsByHost.values().forEach(session -> session.startReads(segmentIds));
+    }
+
     void moveContainer(int containerId, String nodeId) {
         history.recordCall(
                 Call.Kind.ADMINISTRATIVE,
@@ -112,11 +132,19 @@ final class Workload {
                 operator.resultNow().getAdmin().moveContainer(containerId, nodeId));
     }
 
-    void drainNode(Member member) {
-        history.recordCall(
-                Call.Kind.ADMINISTRATIVE,
-                "drain of " + member.getNodeId(),
-                operator.resultNow().getAdmin().drainNode(member.getNodeId()));
+    /** Excludes {@code nodeId} from the operator's random moves until the result is cancelled. */
+    Cancellable preventMovesTo(String nodeId) {
+        excludedMoveTargets.add(nodeId);
+        return () -> excludedMoveTargets.remove(nodeId);
+    }
+
+    void drainNode(String nodeId) {
+        CompletableFuture<Void> drain = operator.resultNow().getAdmin().drainNode(nodeId);
+        history.recordCall(Call.Kind.ADMINISTRATIVE, "drain of " + nodeId, drain);
+        Futures.addCallback(
+                drain,
+                _ -> history.addEvent(new Drain(nodeId, cluster.getAssignments().countContainers(nodeId))),
+                _ -> {});
     }
 
     /** Starts a task that must end before the segments are sealed. */
@@ -142,8 +170,13 @@ final class Workload {
         return nextPayloadId++;
     }
 
+    /** Makes some of the next payloads so large that their writers move to bulk connections. */
+    void requestBulkPayloads() {
+        remainingBulkPayloadCount = 2;
+    }
+
     int drawPayloadLength() {
-        if (remainingBulkPayloadCount > 0 && choices.drawOneIn(200)) {
+        if (remainingBulkPayloadCount > 0 && choices.drawOneIn(2)) {
             remainingBulkPayloadCount--;
             return BULK_PAYLOAD_BYTES;
         }
@@ -161,9 +194,10 @@ final class Workload {
 
     private void moveContainers() {
         while (!stopping) {
-            moveContainer(
-                    choices.random().nextInt(cluster.getRecord().containerCount()),
-                    choices.drawElement(cluster.getNodeHosts()));
+            String target = choices.drawElement(cluster.getNodeHosts());
+            if (!excludedMoveTargets.contains(target)) {
+                moveContainer(choices.random().nextInt(cluster.getRecord().containerCount()), target);
+            }
             operatorEndpoint.getScheduler().sleep(choices.drawDuration(500, 10_000));
         }
     }
