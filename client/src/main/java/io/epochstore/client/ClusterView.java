@@ -11,6 +11,9 @@ interface ClusterView {
     /** Returns the addresses of the nodes that currently send routing updates. */
     List<String> getResponsiveAddresses();
 
+    /** Returns whether each live node other than that at {@code address}, if any, refuses the client's credentials. */
+    boolean isDeniedByAllExcept(String address);
+
     /** Restores the serving route of each container that the node at {@code address} has yet to claim. */
     void abandonTentativeRoutes(String address);
 }

@@ -189,7 +189,8 @@ final class OwnerPath {
                 .filter(peer -> !peer.equals(address))
                 .toList();
         if (nodeId.isEmpty() || peers.isEmpty()) {
-            resolveDenials(/* permanent= */ true);
+            // The watches may only be reconnecting.
+            resolveDenials(/* permanent= */ cluster.isDeniedByAllExcept(address));
             return;
         }
         var peer = new Connection(peers.get(Math.floorMod(peerIndex, peers.size())), Connection.SHARED_INDEX);

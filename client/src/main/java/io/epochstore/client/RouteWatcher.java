@@ -45,6 +45,10 @@ final class RouteWatcher implements ClusterView {
     /** The addresses whose shared connection has delivered an update, and has therefore completed its handshake. */
     private final Set<String> connectedAddresses = new HashSet<>();
 
+    /** The addresses that have denied a watch, and have sent no update since. */
+    private final Set<String> denyingAddresses = new HashSet<>();
+
+    private List<String> liveAddresses = List.of();
     private NodeTransport.Timer connectTimer = NodeTransport.Timer.NONE;
     private @Nullable RoutingTable table;
     private @Nullable ErrorDetail lastError;
@@ -100,6 +104,11 @@ final class RouteWatcher implements ClusterView {
     }
 
     @Override
+    public boolean isDeniedByAllExcept(String address) {
+        return liveAddresses.stream().allMatch(node -> node.equals(address) || denyingAddresses.contains(node));
+    }
+
+    @Override
     public void abandonTentativeRoutes(String address) {
         requireNonNull(table).streamRoutes().forEach(route -> route.abandonTentativeRoute(address));
     }
@@ -143,7 +152,9 @@ final class RouteWatcher implements ClusterView {
         candidates.clear();
         candidates.addAll(added);
         candidates.addAll(previous);
+        liveAddresses = nodeAddresses;
         connectedAddresses.retainAll(known);
+        denyingAddresses.retainAll(known);
         dispatcher.retainConnections(known);
         watches.forEach(Watch::connectIfIdle);
     }
@@ -210,6 +221,7 @@ final class RouteWatcher implements ClusterView {
             responsive = true;
             stale = update.getStale();
             connectedAddresses.add(requireNonNull(address));
+            denyingAddresses.remove(address);
             if (!update.getStale()) {
                 backoff.recordSuccess();
                 scheduleReconnect(timeout.getDuration());
@@ -230,6 +242,7 @@ final class RouteWatcher implements ClusterView {
             lastError = error;
             if (error.getReason() == ErrorReason.ACCESS_DENIED) {
                 accessDenial = error;
+                denyingAddresses.add(requireNonNull(address));
             }
             recordWatchFailure(requireNonNull(address), error.getMessage());
             reconnectAfterBackoff();

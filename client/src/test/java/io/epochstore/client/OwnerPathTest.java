@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ReportUnusableNodeRequest.Cause;
+import io.epochstore.protocol.v1.RoutingUpdate;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How calls reach an owner that this client cannot use. Node C owns container 0, and only node A can forward to it. */
 class OwnerPathTest extends ScriptedClusterFixture {
@@ -77,6 +80,24 @@ class OwnerPathTest extends ScriptedClusterFixture {
 
         assertRefused(client.truncateSegment(SEGMENT_ID, 1), ErrorReason.ACCESS_DENIED);
         assertThatThrownBy(() -> reconnectClient(createConfig())).isInstanceOf(RequestRefusedException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void denialWithoutAnyWatchIsPermanentOnlyIfAllOtherNodesDenyAccess(boolean othersDeny) {
+        reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(othersDeny ? 25 : 2)));
+        nodeA.callStatus = Status.UNAUTHENTICATED;
+        nodeC.callStatus = othersDeny ? Status.UNAUTHENTICATED : Status.UNAVAILABLE;
+        for (ScriptedNode node : List.of(nodeA, nodeC)) {
+            node.sendUpdate(RoutingUpdate.newBuilder()
+                    .addNodeAddresses(nodeA.getAddress())
+                    .addNodeAddresses(nodeC.getAddress())
+                    .build());
+            node.failWatches();
+        }
+
+        assertFailed(
+                client.read(SEGMENT_ID, 0, 1), othersDeny ? RequestRefusedException.class : UnavailableException.class);
     }
 
     @Test

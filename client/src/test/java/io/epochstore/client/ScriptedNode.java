@@ -132,6 +132,11 @@ final class ScriptedNode implements AutoCloseable {
         watches.forEach(watch -> watch.respond(update));
     }
 
+    synchronized void failWatches() {
+        watches.forEach(watch -> watch.fail(Status.UNAVAILABLE));
+        watches.clear();
+    }
+
     synchronized boolean isWatched() {
         return watches.stream().anyMatch(watch -> !watch.responses().isCancelled());
     }
