@@ -59,6 +59,7 @@ public final class NodeAssembly {
     private final ClusterAgent agent;
     private final RetentionPauseReplicator retentionPause;
     private final IdentityGuard identity;
+    private final RoutingService routingService;
     private final List<BindableService> services;
     private final ClientActivity clientActivity = new ClientActivity();
 
@@ -96,7 +97,7 @@ public final class NodeAssembly {
         this.adminService =
                 new AdminService(clusterId, statusUrl, context, host, storeMonitor, router, retentionPause, identity);
         var peerService = new PeerService(host, adminService, coordinator, identity, scheduler);
-        var routingService = new RoutingService(clusterId, coordinator, routingTable);
+        this.routingService = new RoutingService(clusterId, coordinator, routingTable);
         var forwarder = new CallForwarder(
                 clusterId,
                 self.getNodeId(),
@@ -142,7 +143,7 @@ public final class NodeAssembly {
         RetentionPause storedPause = retentionPause.readStoredSetting();
         context.scheduler().await(warmUp);
         Futures.addListener(identity.getFailure(), host::close);
-        identity.start(() -> {
+        identity.start(routingService::publishUpdate, () -> {
             context.coordinator().start(storedPause);
             retentionPause.start();
             agent.start();
@@ -177,6 +178,7 @@ public final class NodeAssembly {
 
     /** Stops without a handoff. The caller then closes the listeners, and last the coordinator. Blocks. */
     public void stopServing() {
+        identity.close();
         agent.close();
         retentionPause.close();
         host.close();

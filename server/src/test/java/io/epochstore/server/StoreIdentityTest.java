@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.core.layout.EnsembleRecord;
 import io.epochstore.core.layout.EnsembleRecords;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.InMemoryObjectStore;
@@ -20,6 +21,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -140,6 +143,21 @@ class StoreIdentityTest {
             assertThat(readText("other")).isEqualTo("AB");
             cluster.getNode("other").close();
         }
+    }
+
+    @Test
+    void repeatedRequestIsRefusedDuringZooKeeperOutage() {
+        var records = new EnsembleRecords(
+                cluster.getStore(), UUID.fromString(cluster.getTopology().getClusterId()));
+        Optional<EnsembleRecord> ownGrant = Optional.of(records.readRecord(1).orElseThrow());
+        var request = new EnsembleRecord(7, /* granted= */ false, "other");
+        records.createIfAbsent(2, request);
+        waitUntil("the first request is refused", () -> records.readRecord(3).equals(ownGrant));
+
+        cluster.getZooKeeper().stopServer(0);
+        records.createIfAbsent(4, request);
+
+        waitUntil("the second request is refused", () -> records.readRecord(5).equals(ownGrant));
     }
 
     @Test

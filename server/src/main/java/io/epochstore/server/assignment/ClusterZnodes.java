@@ -129,10 +129,11 @@ final class ClusterZnodes {
         Assignment known = previous.assignment();
         ClusterView stored = readAssignment(previous);
         while (stored.assignment().getWriteCount() < known.getWriteCount()) {
+            Assignment restored = retainEnsembleId(known, stored.assignment());
             AssignmentChanges noChanges = AssignmentChanges.newBuilder()
-                    .setRevision(known.getRevision())
+                    .setRevision(restored.getRevision())
                     .build();
-            if (writeAssignment(known, noChanges, stored.version())) {
+            if (writeAssignment(restored, noChanges, stored.version())) {
                 LOG.warn(
                         "ZooKeeper had lost writes. Restored the assignment from write count {} to {}",
                         stored.assignment().getWriteCount(),
@@ -141,6 +142,17 @@ final class ClusterZnodes {
             stored = readAssignment(previous);
         }
         return stored;
+    }
+
+    /** A node that found ZooKeeper empty may have acquired the store under the ensemble id in {@code stored}. */
+    private Assignment retainEnsembleId(Assignment known, Assignment stored) {
+        long ensembleId = stored.getStoreIdentity().getEnsembleId();
+        if (!stored.hasStoreIdentity() || ensembleId == known.getStoreIdentity().getEnsembleId()) {
+            return known;
+        }
+        Assignment.Builder restored = known.toBuilder().setRevision(random.nextLong());
+        restored.getStoreIdentityBuilder().setEnsembleId(ensembleId);
+        return restored.build();
     }
 
     private ClusterView readAssignment(ClusterView previous) throws Exception {

@@ -3,6 +3,7 @@ package io.epochstore.server.identity;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.EnsembleRecord;
 import io.epochstore.core.layout.EnsembleRecords;
+import io.epochstore.core.layout.Rereader;
 import io.epochstore.server.assignment.ClusterView;
 import java.time.Duration;
 import java.util.HashSet;
@@ -36,6 +37,9 @@ final class EnsembleArbiter {
 
     /** An ensemble gets a new id when it loses its data, and records with its earlier ids are no conflict. */
     private final Set<Long> ownEnsembleIds = new HashSet<>();
+
+    /** The requests of these ensembles are refused even while ZooKeeper is unreachable. */
+    private final Set<Long> foreignEnsembleIds = new HashSet<>();
 
     private int latestNumber;
 
@@ -88,13 +92,16 @@ final class EnsembleArbiter {
      * @throws IdentityConflictException if another ensemble has acquired the store
      */
     Optional<String> retainStore() {
-        recordEnsembleId(context.coordinator().getView());
+        long ensembleId = recordEnsembleId(context.coordinator().getView());
         readNewRecords();
         EnsembleRecord current = latest;
         if (current != null && !isOwn(current)) {
-            // Only a fresh view tells another ensemble from this one after a loss of its data.
-            long ensembleId = recordEnsembleId(context.readFreshView());
+            if (!foreignEnsembleIds.contains(current.ensembleId())) {
+                // Only a fresh view tells another ensemble from this one after a loss of its data.
+                ensembleId = recordEnsembleId(context.readFreshView());
+            }
             if (!isOwn(current)) {
+                foreignEnsembleIds.add(current.ensembleId());
                 if (current.granted()) {
                     throw new IdentityConflictException(describeConflict(current));
                 }
@@ -132,7 +139,8 @@ final class EnsembleArbiter {
     /** A corrupt record stops no node: a starting node appends a request after it. */
     private boolean readNextRecord() {
         try {
-            Optional<EnsembleRecord> next = records.readRecord(latestNumber + 1);
+            Optional<EnsembleRecord> next = Rereader.withBackoff(context.environment())
+                    .rereadOnFailure(() -> records.readRecord(latestNumber + 1));
             next.ifPresent(content -> latest = content);
             return next.isPresent();
         } catch (CorruptObjectException _) {

@@ -14,6 +14,7 @@ import io.epochstore.runtime.TaskScope;
 import io.epochstore.server.assignment.ClusterOperations;
 import io.epochstore.server.assignment.CoordinationException;
 import io.epochstore.server.assignment.Coordinator;
+import io.epochstore.server.controller.ClusterAgent;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,12 +67,25 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
         this.arbiter = new EnsembleArbiter(context);
     }
 
-    /** Connects the coordinator, and runs {@code onVerified} on a task once this node may register. */
-    public void start(Runnable onVerified) {
+    /**
+     * Connects the coordinator, and runs {@code onVerified} on a task once this node may register.
+     *
+     * @param sendClientHeartbeat runs periodically until then, since an operator's client abandons a silent node
+     */
+    public void start(Runnable sendClientHeartbeat, Runnable onVerified) {
         context.coordinator().setRegistrationsWatched(true);
         context.coordinator().connect();
+        var verified = new AtomicBoolean();
+        startTask("identity-tick", () -> {
+            while (!verified.get()) {
+                context.coordinator().onTick();
+                sendClientHeartbeat.run();
+                tasks.sleep(ClusterAgent.TICK_INTERVAL);
+            }
+        });
         startTask("identity-join", () -> {
             awaitVerification();
+            verified.set(true);
             onVerified.run();
             startPeriodicTask("identity-founder", EnsembleArbiter.POLL_INTERVAL, this::followFounder);
             startPeriodicTask("identity-ensemble", EnsembleArbiter.POLL_INTERVAL, this::retainStore);

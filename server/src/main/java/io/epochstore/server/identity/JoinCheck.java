@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.FencedException;
+import io.epochstore.core.layout.Rereader;
 import io.epochstore.core.takeover.Takeover;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ProbeObjects;
@@ -138,7 +139,12 @@ final class JoinCheck {
                             .boxed()
                             .toList(),
                     containerId -> new Takeover(
-                                    new ContainerStore(store, context.clusterId(), containerId), context.environment())
+                                    new ContainerStore(
+                                            store,
+                                            context.clusterId(),
+                                            containerId,
+                                            Rereader.withBackoff(context.environment())),
+                                    context.environment())
                             .recoverReadOnly(EpochPositions.toHint(
                                     view.getContainer(containerId).getHint(), view)));
         } catch (CorruptObjectException | FencedException failure) {

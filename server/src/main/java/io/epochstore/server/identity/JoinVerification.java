@@ -136,9 +136,16 @@ final class JoinVerification {
         };
     }
 
-    /** A refused connection proves that the process has ended. A release of format version 1 lacks the method. */
-    private static Outcome toOutcome(Status status) {
-        boolean refused = FailureDetector.isConnectionRefused(status);
-        return refused || status.getCode() == Status.Code.UNIMPLEMENTED ? Outcome.NO_VERIFIER : Outcome.UNDECIDED;
+    /**
+     * A release of format version 1 lacks the method. A firewall may refuse the connections of a node that is new to the
+     * cluster, so only a restarted node concludes from a refusal that the verifier has ended.
+     */
+    private Outcome toOutcome(Status status) {
+        boolean restarted = verifiers.stream()
+                .anyMatch(member -> member.getNodeId().equals(context.self().getNodeId()));
+        return status.getCode() == Status.Code.UNIMPLEMENTED
+                        || (restarted && FailureDetector.isConnectionRefused(status))
+                ? Outcome.NO_VERIFIER
+                : Outcome.UNDECIDED;
     }
 }

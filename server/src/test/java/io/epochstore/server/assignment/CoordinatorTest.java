@@ -104,6 +104,32 @@ class CoordinatorTest {
     }
 
     @Test
+    void restoredAssignmentKeepsEnsembleIdOfZooKeeper() throws Exception {
+        try (Coordinator member = startCoordinator(1, RetentionPause.INITIAL);
+                CuratorFramework curator =
+                        CuratorFrameworkFactory.newClient(zooKeeper.getAddress().toString(), new RetryNTimes(0, 0))) {
+            curator.start();
+            member.updateAssignment(
+                    member::getView,
+                    assignment -> assignment
+                            .setController(1)
+                            .getStoreIdentityBuilder()
+                            .setEnsembleId(7));
+            Assignment.Builder recreated = ClusterView.createEmpty(1).assignment().toBuilder();
+            recreated.getStoreIdentityBuilder().setEnsembleId(8);
+
+            curator.setData()
+                    .compressed()
+                    .forPath("/epochstore/cluster/assignment", recreated.build().toByteArray());
+            curator.setData().compressed().forPath("/epochstore/cluster/changes", new byte[0]);
+
+            Assignment restored = member.readFreshView().join().assignment();
+            assertThat(restored.getController()).isEqualTo(1);
+            assertThat(restored.getStoreIdentity().getEnsembleId()).isEqualTo(8);
+        }
+    }
+
+    @Test
     void failedSyncIsReported() throws Exception {
         try (CuratorFramework curator = CuratorFrameworkFactory.newClient(
                 zooKeeper.getAddress().toString(), 6_000, 100, new RetryNTimes(0, 0))) {
