@@ -10,6 +10,15 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes"
           runbook: docs/runbook.md#node-loss
 
+      # Without a node to scrape, the series of the other critical rules do not exist.
+      - alert: EpochstoreClusterDown
+        expr: absent(up{job="epochstore"} == 1)
+        for: 1m
+        labels: {severity: critical, job: epochstore}
+        annotations:
+          summary: No node answers scrapes
+          runbook: docs/runbook.md#node-loss
+
       - alert: EpochstoreNodeNotReady
         expr: epochstore_ready == 0
         for: 5m
@@ -51,6 +60,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach the object store"
           runbook: docs/runbook.md#store-outage
+
+      - alert: EpochstoreStoreConflict
+        expr: epochstore_store_conflict == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} shares its store with another cluster, or uses an unverified copy"
+          runbook: docs/store-identity.md#resolving-a-conflict
 
       - alert: EpochstoreStoreErrors
         expr: >-

@@ -1,7 +1,10 @@
 package io.epochstore.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.Rereader;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
@@ -51,9 +54,17 @@ final class FormatCommand implements Runnable {
             List<ObjectStore> buckets = stores.getRetryingBuckets();
             List<String> bucketNames = uris.stream().map(StoreUri::toString).toList();
             boolean formatted = buckets.getFirst().exists(ClusterRecord.KEY);
-            ClusterRecord cluster = formatted && ifAbsent
-                    ? ClusterRecord.load(buckets)
-                    : ClusterRecord.format(buckets, bucketNames, containerCount, environment.random());
+            Rereader rereader = Rereader.withBackoff(environment);
+            ClusterRecord cluster;
+            if (formatted && ifAbsent) {
+                cluster = ClusterRecord.load(buckets, rereader);
+            } else {
+                List<String> findings = stores.findUnsafeServers();
+                checkArgument(findings.isEmpty(), "%s", String.join("; ", findings));
+                stores.verifyAtomicCreate();
+                cluster = rereader.rereadOnFailure(
+                        () -> ClusterRecord.format(buckets, bucketNames, containerCount, environment.random()));
+            }
             spec.commandLine()
                     .getOut()
                     .printf(

@@ -6,10 +6,13 @@ import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.objectstore.HedgePolicy;
 import io.epochstore.objectstore.HedgingObjectStore;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.runtime.Environment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -18,7 +21,7 @@ import picocli.CommandLine.Option;
 public final class BucketOptions {
     @Option(
             names = "--accept-unsafe-bucket",
-            description = "Start although a bucket setting loses data, leaks space or cannot be read.")
+            description = "Start although the server or a bucket setting loses data, leaks space or cannot be read.")
     private boolean unsafeBucketAccepted;
 
     // A short fixed delay lowers the 99th percentile of small reads, and of appends to a fast store, by about 6%. It is
@@ -34,11 +37,14 @@ public final class BucketOptions {
 
     /** Returns the cluster record, or throws if a node must not serve from {@code stores}. Blocks. */
     public ClusterRecord verifyBuckets(S3Stores stores, Environment environment) {
-        ClusterRecord cluster = ClusterRecord.loadAndVerify(stores.getRetryingBuckets(), environment.scheduler());
-        List<String> findings = stores.findUnsafeSettings(ClusterRecord.KEY);
+        ClusterRecord cluster = ClusterRecord.loadAndVerify(stores.getRetryingBuckets(), environment);
+        CompletableFuture<List<String>> inspection =
+                environment.scheduler().fork("inspect-store", () -> inspectStore(stores));
+        stores.verifyAtomicCreate();
+        List<String> findings = environment.scheduler().await(inspection);
         checkArgument(
                 findings.isEmpty() || unsafeBucketAccepted,
-                "%s; correct the bucket's settings or permissions, or pass --accept-unsafe-bucket",
+                "%s; correct the store, its settings or its permissions, or pass --accept-unsafe-bucket",
                 String.join("; ", findings));
         findings.forEach(finding -> LoggerFactory.getLogger(BucketOptions.class).warn("{}", finding));
         return cluster;
@@ -50,5 +56,19 @@ public final class BucketOptions {
         return buckets.stream()
                 .<ObjectStore>map(bucket -> new HedgingObjectStore(bucket, environment, policy))
                 .toList();
+    }
+
+    private List<String> inspectStore(S3Stores stores) {
+        List<String> findings = new ArrayList<>();
+        try {
+            findings.addAll(stores.findUnsafeServers());
+            findings.addAll(stores.findUnsafeSettings(ClusterRecord.KEY));
+        } catch (ObjectStoreException failure) {
+            if (!unsafeBucketAccepted) {
+                throw failure;
+            }
+            findings.add("cannot check the store: " + failure.getMessage());
+        }
+        return findings;
     }
 }

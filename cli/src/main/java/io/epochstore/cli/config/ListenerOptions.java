@@ -34,7 +34,10 @@ public final class ListenerOptions {
     public InetSocketAddress resolveAddress(int port) {
         checkArgument(port >= 0 && port <= 65_535, "port %s is outside 0 to 65535", port);
         var address = new InetSocketAddress(bindHost, port);
-        checkArgument(!address.isUnresolved(), "bind host %s is unknown", bindHost);
+        if (address.isUnresolved()) {
+            // DNS may be unavailable for a moment, so the exit code must permit a restart.
+            throw new IllegalStateException("bind host " + bindHost + " is unknown");
+        }
         return address;
     }
 

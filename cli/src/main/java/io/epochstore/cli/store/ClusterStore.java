@@ -25,7 +25,7 @@ record ClusterStore(S3Stores stores, ObjectStore objects, ClusterRecord cluster,
         Environment environment = SystemEnvironment.create();
         S3Stores stores = S3Stores.open(option.parseUris(), environment, ByteBufAllocator.DEFAULT, clientName);
         try {
-            ClusterRecord cluster = ClusterRecord.load(stores.getRetryingBuckets());
+            ClusterRecord cluster = ClusterRecord.load(stores.getRetryingBuckets(), Rereader.withBackoff(environment));
             return new ClusterStore(stores, stores.getRetryingStore(), cluster, environment);
         } catch (RuntimeException failure) {
             stores.close();

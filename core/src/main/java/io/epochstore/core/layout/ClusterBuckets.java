@@ -17,10 +17,12 @@ final class ClusterBuckets {
     private record Copy(ClusterRecord cluster, int bucketIndex) {}
 
     private final List<ObjectStore> buckets;
+    private final Rereader rereader;
 
-    ClusterBuckets(List<? extends ObjectStore> buckets) {
+    ClusterBuckets(List<? extends ObjectStore> buckets, Rereader rereader) {
         checkArgument(!buckets.isEmpty(), "buckets is empty");
         this.buckets = List.copyOf(buckets);
+        this.rereader = rereader;
     }
 
     /**
@@ -143,11 +145,18 @@ final class ClusterBuckets {
     }
 
     private Copy requireCopy(int index, String key) {
-        return readCopy(index, key)
-                .orElseThrow(() -> newBucketError(
-                        index,
-                        "is not formatted: it has no object '" + key
-                                + "'. Check the store URI, or run 'epochstore format' for a new cluster"));
+        try {
+            return rereader.rereadOnFailure(() -> readCopy(index, key)
+                    .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "every bucket has it")));
+        } catch (CorruptObjectException failure) {
+            if (!failure.isMissing()) {
+                throw failure;
+            }
+            throw newBucketError(
+                    index,
+                    "is not formatted: it has no object '" + key
+                            + "'. Check the store URI, or run 'epochstore format' for a new cluster");
+        }
     }
 
     private Optional<Copy> readCopy(int index, String key) {

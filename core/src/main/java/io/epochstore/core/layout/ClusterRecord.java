@@ -3,7 +3,7 @@ package io.epochstore.core.layout;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.Environment;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -44,7 +44,7 @@ public record ClusterRecord(UUID clusterId, int containerCount, List<String> buc
         checkArgument(
                 buckets.size() == bucketNames.size(), "%s buckets have %s names", buckets.size(), bucketNames.size());
         var proposal = new ClusterRecord(new UUID(random.nextLong(), random.nextLong()), containerCount, bucketNames);
-        return new ClusterBuckets(buckets).format(proposal);
+        return new ClusterBuckets(buckets, Rereader.NONE).format(proposal);
     }
 
     /**
@@ -52,20 +52,25 @@ public record ClusterRecord(UUID clusterId, int containerCount, List<String> buc
      *
      * @throws IncompatibleStoreException unless {@code buckets} are exactly the buckets of one cluster, in order
      */
+    public static ClusterRecord load(List<? extends ObjectStore> buckets, Rereader rereader) {
+        return new ClusterBuckets(buckets, rereader).load();
+    }
+
+    /** Like {@link #load(List, Rereader)}, without rereads. */
     public static ClusterRecord load(List<? extends ObjectStore> buckets) {
-        return new ClusterBuckets(buckets).load();
+        return load(buckets, Rereader.NONE);
     }
 
     /** Reads the record at {@link #INTENT_KEY}, or returns empty if it is absent. */
     public static Optional<ClusterRecord> readIntent(ObjectStore firstBucket) {
-        return new ClusterBuckets(List.of(firstBucket)).readIntent();
+        return new ClusterBuckets(List.of(firstBucket), Rereader.NONE).readIntent();
     }
 
     /**
      * Like {@link #load}, and also checks that each bucket refuses to overwrite an object. A node calls this before it
      * serves, so the buckets are checked in parallel.
      */
-    public static ClusterRecord loadAndVerify(List<? extends ObjectStore> buckets, Scheduler scheduler) {
-        return new ClusterBuckets(buckets).loadAndVerify(scheduler);
+    public static ClusterRecord loadAndVerify(List<? extends ObjectStore> buckets, Environment environment) {
+        return new ClusterBuckets(buckets, Rereader.withBackoff(environment)).loadAndVerify(environment.scheduler());
     }
 }

@@ -3,12 +3,15 @@ package io.epochstore.core.layout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.simulator.Simulation;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -66,7 +69,7 @@ class ClusterRecordTest {
                         method.getName().equals("create") ? CreateResult.CREATED : method.invoke(first, arguments));
         new Simulation(1)
                 .run(environment -> assertThatThrownBy(
-                                () -> ClusterRecord.loadAndVerify(List.of(overwriting), environment.scheduler()))
+                                () -> ClusterRecord.loadAndVerify(List.of(overwriting), environment))
                         .hasMessageContaining("does not enforce create-if-absent"));
     }
 
@@ -76,9 +79,30 @@ class ClusterRecordTest {
         var replacement = new InMemoryObjectStore();
         new Simulation(1)
                 .run(environment -> assertThatThrownBy(
-                                () -> ClusterRecord.loadAndVerify(List.of(first, replacement), environment.scheduler()))
+                                () -> ClusterRecord.loadAndVerify(List.of(first, replacement), environment))
                         .hasMessageContaining("bucket 2 of 2 is not formatted"));
         assertThat(replacement.getObjects()).isEmpty();
+    }
+
+    @Test
+    void verificationRereadsAbsentAndCorruptCopy() {
+        ClusterRecord cluster = formatBuckets(8, first);
+        var unreliable = new ForwardingObjectStore(first) {
+            private int readCount;
+
+            @Override
+            public Optional<byte[]> readBytes(String key, ByteRange range) {
+                return switch (readCount++ % 3) {
+                    case 0 -> Optional.empty();
+                    case 1 -> Optional.of(new byte[64]);
+                    default -> super.readBytes(key, range);
+                };
+            }
+        };
+
+        new Simulation(1)
+                .run(environment -> assertThat(ClusterRecord.loadAndVerify(List.of(unreliable), environment))
+                        .isEqualTo(cluster));
     }
 
     private ClusterRecord formatBuckets(int containerCount, ObjectStore... buckets) {

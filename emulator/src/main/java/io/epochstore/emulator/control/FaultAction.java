@@ -15,6 +15,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(value = FaultAction.LoseResponse.class, name = "lose-response"),
     @JsonSubTypes.Type(value = FaultAction.Drop.class, name = "drop"),
     @JsonSubTypes.Type(value = FaultAction.Hold.class, name = "hold"),
+    @JsonSubTypes.Type(value = FaultAction.NonAtomicCreate.class, name = "non-atomic-create"),
     @JsonSubTypes.Type(value = FaultAction.CorruptRead.class, name = "corrupt-read"),
     @JsonSubTypes.Type(value = FaultAction.ShortRead.class, name = "short-read")
 })
@@ -58,6 +59,9 @@ public sealed interface FaultAction {
 
     /** Defers the request until the rule is removed. It then executes, even if its client has disconnected. */
     record Hold() implements FaultAction {}
+
+    /** Confirms a PUT whose key was absent when the request began, although another PUT's content is stored. */
+    record NonAtomicCreate() implements FaultAction {}
 
     /** Inverts one bit in the body of a GET response. */
     record CorruptRead() implements FaultAction {}

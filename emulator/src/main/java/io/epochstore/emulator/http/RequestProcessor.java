@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -113,7 +114,7 @@ public final class RequestProcessor {
             serviceStartNanos = System.nanoTime();
         }
         ResponseWriter.sleepUntil(serviceStartNanos + latency.getServiceNanos(0) / 2);
-        try (Response response = executeCall(call, faults)) {
+        try (Response response = executeCall(exchange, call, faults)) {
             exchange.releaseContent();
             if (head.getOperation() == Operation.GET && response.status() < 300) {
                 counters.recordPayload(head.client(), Operation.GET, response.length());
@@ -134,12 +135,17 @@ public final class RequestProcessor {
         }
     }
 
-    private Response executeCall(S3Service.Call call, RequestFaults faults) {
+    private Response executeCall(Exchange exchange, S3Service.Call call, RequestFaults faults) {
         Optional<Integer> failureStatus = faults.findFailureStatus();
         if (failureStatus.isPresent()) {
             return new S3Exception(S3Error.fromStatus(failureStatus.get()), "injected fault").toResponse();
         }
         try {
+            if (faults.hasAction(FaultAction.NonAtomicCreate.class)) {
+                long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - exchange.getFirstByteNanos());
+                return service.executeNonAtomically(
+                        call, exchange.getRequest().head(), System.currentTimeMillis() - ageMillis);
+            }
             return call.action().execute();
         } catch (IOException | RuntimeException e) {
             return createErrorResponse(e);

@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.emulator.injection.FaultInjector;
 import io.epochstore.emulator.statistics.EventLog;
 import io.epochstore.emulator.storage.Bucket;
+import io.epochstore.emulator.storage.ObjectReader;
 import io.epochstore.emulator.storage.Storage;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
@@ -71,6 +72,22 @@ public final class S3Service {
             default -> throw new S3Exception(S3Error.NOT_IMPLEMENTED, head.method() + " of an object is not supported");
         };
         return new Call(List.of(head.key()), action);
+    }
+
+    /** Executes {@code call}, but confirms a refused PUT if its key was created at {@code startTimeMillis} or later. */
+    public Response executeNonAtomically(Call call, RequestHead head, long startTimeMillis) throws IOException {
+        try {
+            return call.action().execute();
+        } catch (S3Exception refusal) {
+            try (ObjectReader existing = getBucket(head).openObject(head.key())) {
+                if (!head.method().equals(HttpMethod.PUT)
+                        || existing == null
+                        || existing.getInfo().createTimeMillis() < startTimeMillis) {
+                    throw refusal;
+                }
+                return Response.createEmpty(200);
+            }
+        }
     }
 
     /** Returns whether the request names an existing virtual object. */

@@ -100,8 +100,7 @@ public final class LocalBenchmark {
         workload.checkEmulatorUnneeded();
         String runPrefix = "bench-" + UUID.randomUUID() + "/";
         String runUri = StoreUri.parseList(storeUri).stream()
-                .map(uri ->
-                        new StoreUri(uri.bucket(), uri.prefix() + runPrefix, uri.endpoint(), uri.region()).toString())
+                .map(uri -> uri.appendPrefix(runPrefix).toString())
                 .collect(joining(","));
         boolean deleted = false;
         try (BenchmarkStore store = new BenchmarkStore(runUri)) {

@@ -12,14 +12,18 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
@@ -42,17 +46,19 @@ final class Connector {
 
     private final String host;
     private final int port;
+    private final @Nullable HttpProxy proxy;
     private final @Nullable SslContext sslContext;
     private final RandomGenerator random;
     private final Bootstrap bootstrap;
 
-    Connector(URI origin, RandomGenerator random, ByteBufAllocator allocator) {
-        boolean secure = origin.getScheme().equals("https");
+    Connector(URI origin, @Nullable HttpProxy proxy, RandomGenerator random, ByteBufAllocator allocator) {
         this.host = origin.getHost();
-        this.port = origin.getPort() >= 0 ? origin.getPort() : secure ? 443 : 80;
-        this.sslContext = secure ? createSslContext() : null;
+        this.port = Origins.getPort(origin);
+        this.proxy = proxy;
+        this.sslContext = Origins.isSecure(origin) ? createSslContext() : null;
         this.random = random;
         this.bootstrap = new Bootstrap()
+                .disableResolver()
                 .channelFactory(EventLoopPool::createSocketChannel)
                 .option(ChannelOption.ALLOCATOR, allocator)
                 // A server may answer and close before it has read the body. That answer must still be read.
@@ -65,17 +71,13 @@ final class Connector {
      * localhost may also have addresses of an IP version on which the server does not listen.
      */
     Channel openChannel(EventLoop eventLoop) throws IOException {
-        List<InetAddress> addresses = Arrays.asList(InetAddress.getAllByName(host));
+        List<InetAddress> addresses = Arrays.asList(InetAddress.getAllByName(proxy == null ? host : proxy.host()));
         Collections.shuffle(addresses, random);
         var failures = new StringJoiner("; ");
         for (InetAddress address : addresses) {
-            ChannelFuture connected = bootstrap
-                    .clone(eventLoop)
-                    .handler(new PipelineInitializer())
-                    .connect(address, port)
-                    .awaitUninterruptibly();
+            Future<Channel> connected = connectAddress(eventLoop, address);
             if (connected.isSuccess()) {
-                return connected.channel();
+                return connected.getNow();
             }
             failures.add(connected.cause().getMessage());
             if (connected.cause() instanceof ConnectTimeoutException) {
@@ -83,7 +85,34 @@ final class Connector {
                 break;
             }
         }
-        throw new IOException("cannot connect to " + host + ":" + port + ": " + failures);
+        throw new IOException("cannot connect to " + host + ":" + port
+                + (proxy == null ? "" : " through the proxy " + proxy) + ": " + failures);
+    }
+
+    /** Addresses {@code head} to the proxy, if it is sent without a tunnel. */
+    void prepareRequest(HttpRequest head) {
+        if (proxy != null && sslContext == null) {
+            head.setUri("http://" + host + (port == 80 ? "" : ":" + port) + head.uri());
+            head.headers().add(proxy.headers());
+        }
+    }
+
+    /** Returns a completed future. {@code address} is that of the proxy, if there is one. */
+    private Future<Channel> connectAddress(EventLoop eventLoop, InetAddress address) {
+        var nextHop = new InetSocketAddress(address, proxy == null ? port : proxy.port());
+        HttpProxyHandler tunnel =
+                proxy == null || sslContext == null ? null : new HttpProxyHandler(nextHop, proxy.headers());
+        ChannelFuture connected = bootstrap
+                .clone(eventLoop)
+                .handler(new PipelineInitializer(tunnel))
+                .connect(tunnel == null ? nextHop : InetSocketAddress.createUnresolved(host, port))
+                .awaitUninterruptibly();
+        if (!connected.isSuccess()) {
+            return eventLoop.newFailedFuture(connected.cause());
+        }
+        return tunnel == null
+                ? eventLoop.newSucceededFuture(connected.channel())
+                : tunnel.connectFuture().awaitUninterruptibly();
     }
 
     private static SslContext createSslContext() {
@@ -97,8 +126,17 @@ final class Connector {
     }
 
     private final class PipelineInitializer extends ChannelInitializer<Channel> {
+        private final @Nullable HttpProxyHandler tunnel;
+
+        PipelineInitializer(@Nullable HttpProxyHandler tunnel) {
+            this.tunnel = tunnel;
+        }
+
         @Override
         protected void initChannel(Channel channel) {
+            if (tunnel != null) {
+                channel.pipeline().addLast(tunnel);
+            }
             if (sslContext != null) {
                 SslHandler tls = sslContext.newHandler(channel.alloc(), host, port);
                 // Encrypts each written buffer as it is, instead of first copying it into buffers of 16 KiB.

@@ -5,6 +5,7 @@ import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections to one HTTP origin. Thread-safe.
@@ -51,7 +53,23 @@ public final class HttpTransport implements AutoCloseable {
             Environment environment,
             EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
-        this.connector = new Connector(origin, environment.random(), allocator);
+        this(
+                origin,
+                HttpProxy.findProxy(origin, System.getenv()).orElse(null),
+                stallTimeout,
+                environment,
+                eventLoops,
+                allocator);
+    }
+
+    HttpTransport(
+            URI origin,
+            @Nullable HttpProxy proxy,
+            Duration stallTimeout,
+            Environment environment,
+            EventLoopPool eventLoops,
+            ByteBufAllocator allocator) {
+        this.connector = new Connector(origin, proxy, environment.random(), allocator);
         this.stallTimeout = stallTimeout;
         this.environment = environment;
         this.eventLoops = eventLoops;
@@ -65,12 +83,19 @@ public final class HttpTransport implements AutoCloseable {
      * @param body borrowed until the result completes; its indexes are not changed
      */
     public CompletableFuture<FullHttpResponse> send(HttpRequest head, ByteBuf body) {
-        if (body.isReadable()) {
-            HttpUtil.setContentLength(head, body.readableBytes());
-        }
-        ConnectionGroup group = groups.computeIfAbsent(
-                eventLoops.next(), loop -> new ConnectionGroup(loop, new ConcurrentLinkedDeque<>()));
+        prepareRequest(head, body);
+        ConnectionGroup group = selectGroup();
         return acquireConnection(group).thenCompose(connection -> sendOnConnection(group, connection, head, body));
+    }
+
+    /** Like {@link #send}, on a new connection that applies {@code pause}. */
+    public CompletableFuture<FullHttpResponse> sendWithPause(HttpRequest head, ByteBuf body, UploadPause pause) {
+        prepareRequest(head, body);
+        ConnectionGroup group = selectGroup();
+        return environment
+                .scheduler()
+                .fork("connect", () -> openConnection(group, pause))
+                .thenCompose(connection -> sendOnConnection(group, connection, head, body));
     }
 
     /** Blocks until {@code response}, a result of {@link #send}, completes. */
@@ -89,6 +114,18 @@ public final class HttpTransport implements AutoCloseable {
     @Override
     public void close() {
         var _ = channels.close();
+    }
+
+    private void prepareRequest(HttpRequest head, ByteBuf body) {
+        if (body.isReadable()) {
+            HttpUtil.setContentLength(head, body.readableBytes());
+        }
+        connector.prepareRequest(head);
+    }
+
+    private ConnectionGroup selectGroup() {
+        return groups.computeIfAbsent(
+                eventLoops.next(), loop -> new ConnectionGroup(loop, new ConcurrentLinkedDeque<>()));
     }
 
     private CompletableFuture<HttpConnection> acquireConnection(ConnectionGroup group) {
@@ -113,13 +150,14 @@ public final class HttpTransport implements AutoCloseable {
         });
     }
 
-    private HttpConnection openConnection(ConnectionGroup group) {
+    private HttpConnection openConnection(ConnectionGroup group, ChannelHandler... extraHandlers) {
         Channel channel;
         try {
             channel = connector.openChannel(group.eventLoop());
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+        channel.pipeline().addLast(extraHandlers);
         HttpConnection connection = HttpConnection.attachTo(channel, environment.clock(), stallTimeout);
         var _ = channel.closeFuture().addListener(_ -> group.idleConnections().removeLastOccurrence(connection));
         channels.add(channel);

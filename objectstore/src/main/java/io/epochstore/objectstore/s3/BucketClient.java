@@ -3,6 +3,7 @@ package io.epochstore.objectstore.s3;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.http.HttpTransport;
+import io.epochstore.objectstore.http.UploadPause;
 import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
@@ -63,13 +64,14 @@ final class BucketClient implements AutoCloseable {
 
     /** Blocks until {@code call} has a result. */
     <T> T executeCall(S3Call<T> call) {
-        HttpRequest head;
-        try {
-            head = signer.sign(call.request(), getSigningTimeMillis());
-        } catch (SdkException failure) {
-            throw translateFailure(call, failure);
-        }
-        return awaitResult(call, sendRequest(head, call.body()));
+        return awaitResult(call, sendRequest(signRequest(call), call.body()));
+    }
+
+    /** Like {@link #executeCall}, with a {@code pause} in the upload. */
+    <T> T executeWithPause(S3Call<T> call, UploadPause pause) {
+        HttpRequest head = signRequest(call);
+        head.headers().set(HttpHeaderNames.USER_AGENT, userAgent);
+        return awaitResult(call, transport.sendWithPause(head, call.body(), pause));
     }
 
     /** Does not block. Starts a task of {@code scheduler} only if the credentials must be resolved first. */
@@ -89,6 +91,14 @@ final class BucketClient implements AutoCloseable {
     @Override
     public void close() {
         transport.close();
+    }
+
+    private HttpRequest signRequest(S3Call<?> call) {
+        try {
+            return signer.sign(call.request(), getSigningTimeMillis());
+        } catch (SdkException failure) {
+            throw translateFailure(call, failure);
+        }
     }
 
     /** Signing by the store's clock lets a node with a wrong clock work from its second request on. */

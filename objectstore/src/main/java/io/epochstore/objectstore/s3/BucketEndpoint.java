@@ -1,13 +1,19 @@
 package io.epochstore.objectstore.s3;
 
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.s3.StoreUri.Addressing;
+import io.epochstore.runtime.Futures;
 import java.net.URI;
 import java.util.Objects;
+import java.util.Optional;
 import software.amazon.awssdk.awscore.endpoints.AwsEndpointAttribute;
 import software.amazon.awssdk.awscore.endpoints.authscheme.SigV4AuthScheme;
+import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.endpoints.Endpoint;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointParams;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
@@ -17,19 +23,54 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
  * @param url the bucket's URL, without a trailing slash
  */
 record BucketEndpoint(URI url, String signingName, String signingRegion) {
-    /** Uses path-style addressing for an explicit endpoint, and the AWS SDK's endpoint rules for Amazon S3. */
+    private static final String DEFAULT_REGION = "us-east-1";
+
+    /**
+     * Makes no request to the store. An endpoint in {@code uri} overrides all {@link AwsSettings}. A custom endpoint
+     * defaults to path-style addressing, which needs no wildcard DNS record.
+     */
     static BucketEndpoint resolve(StoreUri uri) {
-        if (uri.endpoint() != null) {
-            return new BucketEndpoint(
-                    URI.create(uri.endpoint() + "/" + uri.bucket()),
-                    "s3",
-                    Objects.requireNonNullElse(uri.region(), "us-east-1"));
+        URI explicitEndpoint = uri.endpoint();
+        if (explicitEndpoint != null) {
+            String region = Objects.requireNonNullElse(uri.region(), DEFAULT_REGION);
+            return uri.addressing() == Addressing.VIRTUAL
+                    ? applyEndpointRules(
+                            uri,
+                            S3EndpointParams.builder()
+                                    .endpoint(explicitEndpoint.toString())
+                                    .region(Region.of(region)))
+                    : new BucketEndpoint(URI.create(explicitEndpoint + "/" + uri.bucket()), "s3", region);
         }
-        Region region = findRegion(uri);
-        Endpoint endpoint = S3EndpointProvider.defaultProvider()
-                .resolveEndpoint(parameters ->
-                        parameters.bucket(uri.bucket()).region(region).disableS3ExpressSessionAuth(true))
-                .join();
+        var settings = new AwsSettings();
+        Optional<URI> endpoint = settings.findEndpoint();
+        Addressing addressing = Optional.ofNullable(uri.addressing())
+                .or(settings::findAddressing)
+                .orElse(endpoint.isPresent() ? Addressing.PATH : Addressing.VIRTUAL);
+        String region = Optional.ofNullable(uri.region())
+                .or(settings::findRegion)
+                .orElseGet(() -> endpoint.isPresent() ? DEFAULT_REGION : readInstanceRegion(uri));
+        return applyEndpointRules(
+                uri,
+                S3EndpointParams.builder()
+                        .endpoint(endpoint.map(URI::toString).orElse(null))
+                        .region(Region.of(region))
+                        .forcePathStyle(addressing == Addressing.PATH)
+                        .useFips(settings.isFipsEnabled())
+                        .useDualStack(settings.isDualStackEnabled()));
+    }
+
+    private static BucketEndpoint applyEndpointRules(StoreUri uri, S3EndpointParams.Builder parameters) {
+        Endpoint endpoint;
+        try {
+            endpoint = Futures.getCompleted(S3EndpointProvider.defaultProvider()
+                    .resolveEndpoint(parameters
+                            .bucket(uri.bucket())
+                            .disableS3ExpressSessionAuth(true)
+                            .build()));
+        } catch (SdkClientException failure) {
+            throw new IllegalArgumentException(
+                    "the AWS settings give store " + uri + " no endpoint: " + failure.getMessage(), failure);
+        }
         if (!(endpoint.attribute(AwsEndpointAttribute.AUTH_SCHEMES).getFirst() instanceof SigV4AuthScheme scheme)) {
             throw new IllegalArgumentException("bucket " + uri.bucket() + " does not accept Signature Version 4");
         }
@@ -42,12 +83,15 @@ record BucketEndpoint(URI url, String signingName, String signingRegion) {
                 : url.getHost() + ":" + url.getPort();
     }
 
-    private static Region findRegion(StoreUri uri) {
+    /** The metadata service may be unavailable for a moment, so its failure does not prove an invalid setting. */
+    private static String readInstanceRegion(StoreUri uri) {
         try {
-            return uri.region() != null ? Region.of(uri.region()) : new DefaultAwsRegionProviderChain().getRegion();
+            return new DefaultAwsRegionProviderChain().getRegion().id();
         } catch (SdkClientException failure) {
-            throw new IllegalArgumentException(
-                    "store " + uri + " has no region; add ?region=NAME or set AWS_REGION", failure);
+            String message = "store " + uri + " has no region; add ?region=NAME or set AWS_REGION";
+            throw SdkSystemSetting.AWS_EC2_METADATA_DISABLED.getBooleanValueOrThrow()
+                    ? new IllegalArgumentException(message, failure)
+                    : new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, message, failure);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.epochstore.objectstore.s3;
 
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.runtime.Environment;
 import io.netty.handler.codec.http.HttpMethod;
@@ -9,8 +10,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Looks for settings of one bucket that lose data or leak space. A setting that cannot be read counts as one of them,
- * unless the store does not implement it. Blocks; for one use.
+ * Looks for settings of one bucket that lose data or leak space. A setting that the store refuses to return counts as
+ * one of them, unless the store does not implement it. Blocks; for one use.
  */
 final class BucketInspector {
     /** Amazon S3 reserves this suffix for directory buckets, which have neither versions nor replicas. */
@@ -33,8 +34,8 @@ final class BucketInspector {
             addFinding("cannot check lifecycle rules: the zonal endpoint of a directory bucket does not serve them");
             return findings;
         }
+        checkReplication(existingKey);
         try {
-            checkReplication(existingKey);
             List<BucketRule> lifecycleRules = readConfiguration("lifecycle", "LifecycleConfiguration")
                     .map(lifecycle -> selectRules(lifecycle, "Rule"))
                     .orElse(List.of());
@@ -46,7 +47,25 @@ final class BucketInspector {
                         .ifPresent(this::checkArchiveTiers);
             }
         } catch (ObjectStoreException failure) {
+            if (failure.isRetryable()) {
+                throw failure;
+            }
             addFinding("cannot check its settings: " + failure.getMessage());
+        }
+        return findings;
+    }
+
+    /** Returns a message if the server is distributed MinIO. */
+    List<String> findUnsafeServer() {
+        String absentKey = ProbeObjects.KEY_PREFIX + "server";
+        var identityCall = new S3Call<>(
+                "GET", absentKey, client.newObjectRequest(HttpMethod.GET, absentKey), MinioDetector::decodeIsMinio);
+        String path = MinioDetector.DISTRIBUTED_MODE_PATH;
+        var modeCall =
+                new S3Call<>("GET", path, new S3Request(HttpMethod.GET, path), MinioDetector::decodeIsDistributed);
+        if (executeWithRetries(identityCall) && executeWithRetries(modeCall)) {
+            addFinding("it is on distributed MinIO, which is unsupported: after a power loss or a loss of quorum,"
+                    + " it can lose confirmed objects and accept two creates of one key");
         }
         return findings;
     }
@@ -68,14 +87,20 @@ final class BucketInspector {
     }
 
     private void checkVersioning(List<BucketRule> lifecycleRules) {
-        boolean versioned = readConfiguration("versioning", "VersioningConfiguration")
-                .filter(versioning -> versioning.getText("Status").equals("Enabled"))
-                .isPresent();
-        if (versioned
-                && lifecycleRules.stream()
-                        .noneMatch(rule -> rule.selectsAllObjects(keyPrefix) && rule.expiresDeletedObjects())) {
-            addFinding("versioning is enabled and no lifecycle rule expires all noncurrent versions,"
-                    + " so deletes free no space");
+        String status = readConfiguration("versioning", "VersioningConfiguration")
+                .map(versioning -> versioning.getText("Status"))
+                .orElse("");
+        List<BucketRule> rules = lifecycleRules.stream()
+                .filter(rule -> rule.selectsAllObjects(keyPrefix))
+                .toList();
+        if (status.equals("Enabled") && rules.stream().noneMatch(BucketRule::expiresDeletedObjects)) {
+            addFinding(
+                    "versioning is enabled and no lifecycle rule expires all noncurrent versions and their delete markers,"
+                            + " so deletes free no space");
+        } else if (List.of("Enabled", "Suspended").contains(status)
+                && rules.stream().noneMatch(BucketRule::expiresDeleteMarkers)) {
+            addFinding("versioning has the status " + status + " and no lifecycle rule sets ExpiredObjectDeleteMarker"
+                    + " for all objects, so each delete leaves a permanent delete marker");
         }
     }
 

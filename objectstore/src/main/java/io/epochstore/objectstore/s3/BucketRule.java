@@ -40,6 +40,12 @@ record BucketRule(S3Xml element) {
                 .anyMatch(expiration -> isAbsentOrZero(expiration.getText("NewerNoncurrentVersions")));
     }
 
+    boolean expiresDeleteMarkers() {
+        return element.getChildren("Expiration").stream()
+                .anyMatch(expiration ->
+                        expiration.getText("ExpiredObjectDeleteMarker").equals("true"));
+    }
+
     /** The conditions are in the rule itself, in its Filter, or in that element's And. */
     private S3Xml getFilter() {
         S3Xml filter = element.getChildren("Filter").stream().findFirst().orElse(element);

@@ -42,7 +42,7 @@ final class ErrorResponseException extends IOException {
 
     private static String describeLikelyCause(FullHttpResponse response, String errorCode) {
         if (errorCode.equals("AccessDenied")) {
-            return " (reading an absent key also requires s3:ListBucket)";
+            return " (reading an absent key also requires s3:ListBucket, and SSE-KMS requires kms:GenerateDataKey and kms:Decrypt)";
         }
         String region = response.headers().get("x-amz-bucket-region");
         return region == null ? "" : " (the bucket is in region " + region + ")";

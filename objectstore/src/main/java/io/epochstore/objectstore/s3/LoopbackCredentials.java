@@ -1,7 +1,5 @@
 package io.epochstore.objectstore.s3;
 
-import com.google.common.net.InetAddresses;
-import java.net.URI;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
@@ -19,13 +17,6 @@ final class LoopbackCredentials implements AwsCredentialsProvider {
             SystemPropertyCredentialsProvider.create(),
             EnvironmentVariableCredentialsProvider.create(),
             ProfileCredentialsProvider.create());
-
-    static boolean isLoopback(URI url) {
-        String host = url.getHost();
-        return host.equalsIgnoreCase("localhost")
-                || (InetAddresses.isUriInetAddress(host)
-                        && InetAddresses.forUriString(host).isLoopbackAddress());
-    }
 
     @Override
     public AwsCredentials resolveCredentials() {

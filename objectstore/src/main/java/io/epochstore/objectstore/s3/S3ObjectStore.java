@@ -8,6 +8,7 @@ import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.http.UploadPause;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -42,6 +43,10 @@ final class S3ObjectStore implements ObjectStore {
     @Override
     public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
         return client.startCall(newCreateCall(key, content), scheduler);
+    }
+
+    CreateResult createWithPause(String key, ByteBuf content, UploadPause pause) {
+        return client.executeWithPause(newCreateCall(key, content), pause);
     }
 
     @Override

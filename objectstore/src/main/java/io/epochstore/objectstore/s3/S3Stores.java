@@ -1,16 +1,21 @@
 package io.epochstore.objectstore.s3;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.RetryingObjectStore;
 import io.epochstore.objectstore.StripedObjectStore;
 import io.epochstore.objectstore.http.HttpTransport;
+import io.epochstore.objectstore.http.Origins;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 
 /**
@@ -47,7 +52,7 @@ public final class S3Stores implements AutoCloseable {
                     return new BucketClient(
                             uri,
                             endpoint,
-                            LoopbackCredentials.isLoopback(endpoint.url()) ? new LoopbackCredentials() : credentials,
+                            Origins.isLoopback(endpoint.url()) ? new LoopbackCredentials() : credentials,
                             new HttpTransport(endpoint.url(), STALL_TIMEOUT, environment, eventLoops, allocator),
                             environment.clock(),
                             clientName);
@@ -104,15 +109,30 @@ public final class S3Stores implements AutoCloseable {
      * Returns a message for each bucket setting that loses data, leaks space or cannot be read.
      *
      * @param existingKey a small object that every bucket has
+     * @throws ObjectStoreException if a request fails for a reason that may be temporary
      */
     public List<String> findUnsafeSettings(String existingKey) {
-        List<List<String>> findings = Parallel.map(
-                environment.scheduler(),
-                "inspect-bucket",
-                clients.size(),
-                clients,
-                client -> new BucketInspector(client, environment).findUnsafeSettings(existingKey));
-        return findings.stream().flatMap(List::stream).toList();
+        return inspectBuckets(client -> new BucketInspector(client, environment).findUnsafeSettings(existingKey));
+    }
+
+    /** Returns a message for each bucket whose server is known to lose data. The buckets may be empty. */
+    public List<String> findUnsafeServers() {
+        return inspectBuckets(client -> new BucketInspector(client, environment).findUnsafeServer());
+    }
+
+    /** Throws {@link IllegalArgumentException} if a bucket accepts several overlapping creates of one key. Blocks. */
+    public void verifyAtomicCreate() {
+        List<String> findings = inspectBuckets(client -> {
+            List<String> violations = new AtomicCreateProbe(new S3ObjectStore(client), environment).findViolations();
+            return violations.isEmpty()
+                    ? List.of()
+                    : List.of("bucket " + client.getUri().bucket() + " failed with "
+                            + String.join(" and with ", violations));
+        });
+        checkArgument(
+                findings.isEmpty(),
+                "the store does not enforce create-if-absent (If-None-Match: *) atomically, so it would lose acknowledged appends: %s",
+                String.join("; ", findings));
     }
 
     @Override
@@ -124,5 +144,11 @@ public final class S3Stores implements AutoCloseable {
 
     private ObjectStore addRetries(ObjectStore delegate) {
         return new RetryingObjectStore(delegate, environment, RetryPolicy.BOUNDED);
+    }
+
+    private List<String> inspectBuckets(Function<BucketClient, List<String>> inspection) {
+        return Parallel.map(environment.scheduler(), "inspect-bucket", clients.size(), clients, inspection).stream()
+                .flatMap(List::stream)
+                .toList();
     }
 }

@@ -5,27 +5,53 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The location of one bucket: {@code s3://bucket[/prefix][?endpoint=URL&region=NAME]}.
+ * The location of one bucket: {@code s3://bucket[/prefix][?endpoint=URL&region=NAME&addressing=path|virtual]}.
  *
  * @param prefix prepended to every key; empty, or ending in {@code /}
- * @param endpoint null for Amazon S3
+ * @param endpoint null for that of the AWS settings, or else Amazon S3
  * @param region null for the AWS default region, or for {@code us-east-1} if there is an endpoint
+ * @param addressing null for the default of the endpoint
  */
 public record StoreUri(
         String bucket,
         String prefix,
         @Nullable URI endpoint,
-        @Nullable String region) {
+        @Nullable String region,
+        @Nullable Addressing addressing) {
     private static final Pattern SYNTAX = Pattern.compile(
             "(?i:s3)://(?<bucket>[a-z0-9][a-z0-9.-]{0,62})(?<path>(?:/[\\w-][\\w.=-]{0,99}){0,8})/?(?:\\?(?<query>.*))?");
     private static final Pattern ENDPOINT_SYNTAX = Pattern.compile("https?://[^/@?#]+/?");
+
+    /** Whether a request names its bucket in the path or in the host name. */
+    public enum Addressing {
+        PATH,
+        VIRTUAL;
+
+        static Optional<Addressing> parse(String text) {
+            return Stream.of(values())
+                    .filter(value -> value.name().equalsIgnoreCase(text))
+                    .findFirst();
+        }
+    }
+
+    public StoreUri(String bucket, String prefix, @Nullable URI endpoint, @Nullable String region) {
+        this(bucket, prefix, endpoint, region, null);
+    }
+
+    /** Returns the location of {@code childPrefix} within this one. */
+    public StoreUri appendPrefix(String childPrefix) {
+        return new StoreUri(bucket, prefix + childPrefix, endpoint, region, addressing);
+    }
 
     /** Parses a comma-separated list of distinct locations. */
     public static List<StoreUri> parseList(String text) {
@@ -58,11 +84,16 @@ public record StoreUri(
         String query = matcher.group("query");
         Map<String, String> parameters = query == null ? Map.of() : parseQuery(text, query);
         String endpoint = parameters.get("endpoint");
+        String addressing = parameters.get("addressing");
         return new StoreUri(
                 matcher.group("bucket"),
                 path.isEmpty() ? "" : path.substring(1) + "/",
                 endpoint == null ? null : parseEndpoint(text, endpoint),
-                parameters.get("region"));
+                parameters.get("region"),
+                addressing == null
+                        ? null
+                        : Addressing.parse(addressing)
+                                .orElseThrow(() -> createSyntaxError(text, "addressing must be path or virtual")));
     }
 
     @Override
@@ -74,6 +105,9 @@ public record StoreUri(
         if (region != null) {
             query.add("region=" + region);
         }
+        if (addressing != null) {
+            query.add("addressing=" + addressing.name().toLowerCase(Locale.ROOT));
+        }
         return "s3://" + bucket + (prefix.isEmpty() ? "" : "/" + prefix.substring(0, prefix.length() - 1)) + query;
     }
 
@@ -83,8 +117,10 @@ public record StoreUri(
             String[] parts = parameter.split("=", 2);
             if (parts.length < 2
                     || parts[1].isEmpty()
-                    || !List.of("endpoint", "region").contains(parts[0])) {
-                throw createSyntaxError(text, "parameter '" + parameter + "' is neither endpoint=URL nor region=NAME");
+                    || !List.of("endpoint", "region", "addressing").contains(parts[0])) {
+                throw createSyntaxError(
+                        text,
+                        "parameter '" + parameter + "' is not endpoint=URL, region=NAME or addressing=path|virtual");
             }
             if (parameters.put(parts[0], parts[1]) != null) {
                 throw createSyntaxError(text, "parameter '" + parts[0] + "' is repeated");

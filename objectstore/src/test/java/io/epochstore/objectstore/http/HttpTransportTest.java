@@ -16,19 +16,25 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -125,6 +131,64 @@ class HttpTransportTest {
                     .isThrownBy(() -> assertEcho("/fixed", 1))
                     .withMessageContaining("before the request");
         }
+    }
+
+    @Test
+    void sendsPlainRequestToProxyWithAbsoluteUrl() throws IOException {
+        startEchoServer(HttpServer.create());
+        var requestUrl = new CompletableFuture<String>();
+        server.createContext("/proxied", exchange -> {
+            try (exchange) {
+                requestUrl.complete(exchange.getRequestURI() + " "
+                        + exchange.getRequestHeaders().getFirst("Proxy-Authorization"));
+                exchange.sendResponseHeaders(200, -1);
+            }
+        });
+        connectThroughProxy("http://unresolvable.test:9000", server.getAddress().getPort());
+
+        assertEcho("/proxied", 0);
+
+        assertThat(requestUrl).isCompletedWithValue("http://unresolvable.test:9000/proxied Basic dTpw");
+    }
+
+    @Test
+    void tunnelsTlsThroughProxy() throws Exception {
+        trustCertificate(startTlsServer());
+        try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var connectRequest = new CompletableFuture<List<String>>();
+            Thread.startVirtualThread(() -> serveTunnel(proxy, connectRequest));
+            String authority = "localhost:" + server.getAddress().getPort();
+            connectThroughProxy("https://" + authority, proxy.getLocalPort());
+
+            assertEcho("/fixed", 3_000_000);
+
+            assertThat(connectRequest.getNow(List.of()))
+                    .contains("CONNECT " + authority + " HTTP/1.1", "proxy-authorization: Basic dTpw");
+        }
+    }
+
+    private void serveTunnel(ServerSocket proxy, CompletableFuture<List<String>> connectRequest) {
+        try (Socket client = proxy.accept();
+                var origin = new Socket(
+                        InetAddress.getLoopbackAddress(), server.getAddress().getPort())) {
+            var reader = new BufferedReader(new InputStreamReader(client.getInputStream(), StandardCharsets.US_ASCII));
+            connectRequest.complete(
+                    reader.lines().takeWhile(line -> !line.isEmpty()).toList());
+            client.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            Thread.startVirtualThread(
+                    new FutureTask<>(() -> origin.getInputStream().transferTo(client.getOutputStream())));
+            client.getInputStream().transferTo(origin.getOutputStream());
+        } catch (IOException failure) {
+            connectRequest.completeExceptionally(failure);
+        }
+    }
+
+    private void connectThroughProxy(String origin, int proxyPort) {
+        HttpProxy proxy = HttpProxy.findProxy(
+                        URI.create("http://any.test"), Map.of("http_proxy", "u:p@127.0.0.1:" + proxyPort))
+                .orElseThrow();
+        transport = new HttpTransport(
+                URI.create(origin), proxy, LONG_TIMEOUT, SystemEnvironment.create(), eventLoops, allocator);
     }
 
     private void connect(String origin, Duration stallTimeout) {

@@ -2,8 +2,10 @@ package io.epochstore.objectstore.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -21,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Inspects a stub of S3's configuration calls on a loopback port. */
 class BucketInspectorTest {
     private static final String EXPIRATION = "<Expiration><Days>30</Days></Expiration>";
+    private static final String MARKER_EXPIRATION =
+            "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>";
     private static final String VERSIONING =
             "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
 
@@ -67,7 +71,31 @@ class BucketInspectorTest {
         assertSingleFinding("deletes free no space");
 
         setLifecycleRule("Enabled", "<NoncurrentVersionExpiration/>");
+        assertSingleFinding("permanent delete marker");
+
+        setLifecycleRule("Enabled", "<NoncurrentVersionExpiration/>" + MARKER_EXPIRATION);
         assertThat(inspectBucket()).isEmpty();
+    }
+
+    @Test
+    void suspendedVersioningIsUnsafeUnlessAllDeleteMarkersExpire() throws IOException {
+        documents.put("versioning", VERSIONING.replace("Enabled", "Suspended"));
+        assertSingleFinding("permanent delete marker");
+
+        setLifecycleRule("Enabled", "<Prefix>prod/c1/</Prefix>" + MARKER_EXPIRATION);
+        assertSingleFinding("permanent delete marker");
+
+        setLifecycleRule("Enabled", MARKER_EXPIRATION);
+        assertThat(inspectBucket()).isEmpty();
+    }
+
+    @Test
+    void unavailableStoreIsFailureAndNoFinding() {
+        absentStatusCode = 503;
+
+        assertThatThrownBy(this::inspectBucket)
+                .isInstanceOf(ObjectStoreException.class)
+                .hasMessageContaining("503");
     }
 
     @ParameterizedTest

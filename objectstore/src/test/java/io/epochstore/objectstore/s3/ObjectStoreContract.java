@@ -46,9 +46,7 @@ abstract class ObjectStoreContract {
 
     @BeforeEach
     void openStore() {
-        stores = open(getBuckets().stream()
-                .map(uri -> new StoreUri(uri.bucket(), uri.prefix() + prefix, uri.endpoint(), uri.region()))
-                .toList());
+        stores = open(getBuckets().stream().map(uri -> uri.appendPrefix(prefix)).toList());
         store = stores.getStore();
         retryingStore = new RetryingObjectStore(store, environment, RetryPolicy.BOUNDED);
     }

@@ -26,6 +26,7 @@ class StoreUriTest {
                     s3://bucket?endpont=http://h    | endpont
                     s3://bucket?endpoint=localhost  | endpoint must be
                     s3://bucket?endpoint=http://h:x | port number
+                    s3://bucket?addressing=host     | path or virtual
                     s3://bucket?region=a&region=b   | repeated
                     s3://bucket/a,s3://bucket/a/    | listed twice
                     s3://user:hunter2@bucket        | cannot hold credentials

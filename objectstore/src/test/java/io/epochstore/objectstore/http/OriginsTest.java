@@ -1,4 +1,4 @@
-package io.epochstore.objectstore.s3;
+package io.epochstore.objectstore.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,7 +6,7 @@ import java.net.URI;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class LoopbackCredentialsTest {
+class OriginsTest {
     @ParameterizedTest
     @CsvSource({
         "http://127.0.0.1:9000, true",
@@ -16,6 +16,6 @@ class LoopbackCredentialsTest {
         "http://192.0.2.1, false"
     })
     void recognizesLoopbackEndpoints(URI url, boolean expected) {
-        assertThat(LoopbackCredentials.isLoopback(url)).isEqualTo(expected);
+        assertThat(Origins.isLoopback(url)).isEqualTo(expected);
     }
 }

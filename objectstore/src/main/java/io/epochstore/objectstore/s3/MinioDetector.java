@@ -1,0 +1,37 @@
+package io.epochstore.objectstore.s3;
+
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.regex.Pattern;
+
+/** Recognizes MinIO's distributed mode without administrative credentials. */
+final class MinioDetector {
+    /** MinIO has this route only in distributed mode. Otherwise its S3 API answers, with an error document. */
+    static final String DISTRIBUTED_MODE_PATH = "/minio/grid/v1";
+
+    /** MinIO's host id is a SHA-256 digest. Unlike the Server header, it passes through a reverse proxy. */
+    private static final Pattern HOST_ID_SYNTAX = Pattern.compile("\\p{XDigit}{64}");
+
+    private MinioDetector() {}
+
+    /** Decodes the response to a GET of an absent key. */
+    static boolean decodeIsMinio(FullHttpResponse response) throws ErrorResponseException {
+        throwIfUnavailable(response);
+        HttpHeaders responseHeaders = response.headers();
+        return responseHeaders.get(HttpHeaderNames.SERVER, "").startsWith("MinIO")
+                || HOST_ID_SYNTAX.matcher(responseHeaders.get("x-amz-id-2", "")).matches();
+    }
+
+    /** Decodes the response to a GET of {@link #DISTRIBUTED_MODE_PATH}. */
+    static boolean decodeIsDistributed(FullHttpResponse response) throws ErrorResponseException {
+        throwIfUnavailable(response);
+        return response.status().code() == 403 && !response.content().isReadable();
+    }
+
+    private static void throwIfUnavailable(FullHttpResponse response) throws ErrorResponseException {
+        if (response.status().code() == 429 || response.status().code() >= 500) {
+            throw ErrorResponseException.decode(response);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.epochstore.objectstore.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The responses have the status, headers and form of body that MinIO 2025-01-20 gives. */
+class MinioDetectorTest {
+    @ParameterizedTest
+    @CsvSource({
+        "Server: MinIO, '', 1",
+        "X-Amz-Id-2: 0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef, '', 1",
+        "Server: MinIO, <Error><Code>AccessDenied</Code></Error>, 0",
+        "Server: AmazonS3, '', 0"
+    })
+    void reportsOnlyDistributedMode(String header, String body, int expectedFindingCount) throws IOException {
+        try (var server = new FixedResponseServer();
+                S3Stores stores = S3Stores.open(
+                        StoreUri.parseList("s3://data?endpoint=http://127.0.0.1:" + server.getPort()),
+                        SystemEnvironment.create(),
+                        ByteBufAllocator.DEFAULT,
+                        "test")) {
+            server.setResponse(403, body, header);
+
+            assertThat(stores.findUnsafeServers()).hasSize(expectedFindingCount);
+        }
+    }
+}
