@@ -20,15 +20,17 @@
   <modules>
     <module>runtime</module>
     <module>objectstore</module>
-    <module>simulator</module>
     <module>core</module>
     <module>protocol</module>
     <module>client</module>
     <module>server</module>
     <module>emulator</module>
-    <module>harness</module>
-    <module>verifier</module>
+    <module>localcluster</module>
     <module>cli</module>
+    <module>testing/simulator</module>
+    <module>testing/harness</module>
+    <module>testing/verifier</module>
+    <module>testing/commands</module>
   </modules>
 
   <properties>
@@ -126,6 +128,16 @@
       <dependency>
         <groupId>io.epochstore</groupId>
         <artifactId>epochstore-emulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstore</groupId>
+        <artifactId>epochstore-localcluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstore</groupId>
+        <artifactId>epochstore-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,10 +1,10 @@
 package io.epochstore.cli;
 
 import io.epochstore.client.EpochstoreClient;
-import io.epochstore.harness.cluster.ClusterSpec;
-import io.epochstore.harness.cluster.LocalCluster;
-import io.epochstore.harness.cluster.LocalNode;
-import io.epochstore.harness.cluster.StoreSpec;
+import io.epochstore.localcluster.ClusterSpec;
+import io.epochstore.localcluster.LocalCluster;
+import io.epochstore.localcluster.LocalNode;
+import io.epochstore.localcluster.StoreSpec;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -9,13 +9,14 @@ import io.epochstore.emulator.Emulator;
 import io.epochstore.emulator.EmulatorOptions;
 import io.epochstore.emulator.control.LatencyProfile;
 import io.epochstore.emulator.http.ConnectionSecurity;
-import io.epochstore.harness.history.HistoryObjects;
+import io.epochstore.emulator.storage.VirtualObjectsProvider;
 import io.epochstore.server.security.TlsIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -116,7 +117,10 @@ final class EmulatorCommand implements Callable<Integer> {
             options = options.withMemoryLimitBytes(LongMath.saturatedMultiply(memoryLimitMegabytes, BYTES_PER_MB));
         }
         if (historyFile != null) {
-            options = options.withVirtualObjects(HistoryObjects.createLoader(historyFile));
+            options = options.withVirtualObjects(ServiceLoader.load(VirtualObjectsProvider.class)
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException("--history needs the test tools of lib/testing"))
+                    .createLoader(historyFile));
         }
         return options.withAddress(listener.resolveAddress(port))
                 .withBuckets(buckets)

@@ -3,9 +3,6 @@ package io.epochstore.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.epochstore.cli.bench.BenchCommand;
-import io.epochstore.cli.bench.DemoCommand;
-import io.epochstore.cli.bench.TrainCommand;
 import io.epochstore.cli.client.ClusterCommands;
 import io.epochstore.cli.client.ContainerCommands;
 import io.epochstore.cli.client.GcCommands;
@@ -17,6 +14,8 @@ import io.epochstore.cli.store.InspectCommand;
 import io.epochstore.cli.store.RepairCommand;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -30,25 +29,27 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         scope = ScopeType.INHERIT)
 public final class Main {
-    private static final List<Class<?>> COMMANDS = List.of(
+    private static final List<Class<?>> PRODUCT_COMMANDS = List.of(
             FormatCommand.class,
             NodeCommand.class,
             ZooKeeperCommand.class,
-            TrainCommand.class,
             FsckCommand.class,
             RepairCommand.class,
             InspectCommand.class,
             ExportCommand.class,
             DevCommand.class,
-            DemoCommand.class,
-            BenchCommand.class,
-            VerifyCommands.class,
             SegmentCommands.class,
             ContainerCommands.class,
             ClusterCommands.class,
             GcCommands.class,
             CommandLine.HelpCommand.class,
             EmulatorCommand.class);
+
+    private static final List<Class<?>> COMMANDS = Stream.concat(
+                    PRODUCT_COMMANDS.stream(),
+                    ServiceLoader.load(CommandProvider.class).stream()
+                            .flatMap(provider -> provider.get().getCommands().stream()))
+            .toList();
 
     private Main() {}
 

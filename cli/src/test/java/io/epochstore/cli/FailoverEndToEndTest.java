@@ -9,7 +9,7 @@ import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentOutputStream;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.client.Subscription;
-import io.epochstore.harness.cluster.LocalNode;
+import io.epochstore.localcluster.LocalNode;
 import io.epochstore.protocol.Routing;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;

@@ -1,5 +1,0 @@
-/** A cluster of real processes on one machine, with the controls that fault injection needs. */
-@NullMarked
-package io.epochstore.harness.cluster;
-
-import org.jspecify.annotations.NullMarked;

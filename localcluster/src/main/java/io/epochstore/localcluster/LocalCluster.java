@@ -1,0 +1,264 @@
+package io.epochstore.localcluster;
+
+import io.epochstore.runtime.network.LoopbackPorts;
+import io.grpc.InsecureChannelCredentials;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object store, a ZooKeeper server and nodes, each a separate process on a loopback port. Thread-safe.
+ *
+ * <p>The processes run {@code io.epochstore.cli.Main}, which must be on this JVM's class path. None outlives this JVM.
+ * Failures to start or control a process are thrown as {@link ClusterException}.
+ */
+public final class LocalCluster implements AutoCloseable {
+    /** The access key id and the secret key with which processes sign requests to the emulator. */
+    public static final String EMULATOR_CREDENTIAL = "epochstore";
+
+    private static final String BUCKET = "epochstore";
+
+    private final ClusterSpec spec;
+    private final ProcessLauncher launcher;
+    private final CoreAllocation cores;
+    private final LocalZooKeeper zooKeeper;
+    private final @Nullable ChildProcess emulator;
+    private final String storeUri;
+    private final List<LocalNode> nodes;
+    private volatile String nodeStoreUri;
+    private volatile List<String> nodeOptions = List.of();
+    private volatile List<String> nodeJvmOptions = List.of();
+
+    private LocalCluster(ClusterSpec spec, ProcessLauncher launcher, CoreAllocation cores) {
+        this.spec = spec;
+        this.launcher = launcher;
+        this.cores = cores;
+        zooKeeper = new LocalZooKeeper(
+                spec.directory().resolve("zookeeper"), arguments -> launchTool(addListenerArguments(arguments)));
+        switch (spec.store()) {
+            case StoreSpec.Emulated emulated -> {
+                emulator = launchEmulator(emulated);
+                storeUri = "s3://" + BUCKET + "?endpoint=" + toEndpoint(emulator.awaitReady());
+            }
+            case StoreSpec.External external -> {
+                emulator = null;
+                storeUri = external.uri();
+            }
+        }
+        launchTool(List.of(
+                        "format",
+                        "--if-absent",
+                        "--store",
+                        storeUri,
+                        "--containers",
+                        Integer.toString(spec.containerCount())))
+                .awaitSuccess();
+        nodeStoreUri = storeUri;
+        Partition partition = new Partition();
+        nodes = IntStream.range(0, spec.nodeCount())
+                .mapToObj(index -> createNode(index, partition))
+                .toList();
+    }
+
+    /** Starts all processes, formats the store unless it is formatted, and blocks until every node accepts requests. */
+    public static LocalCluster start(ClusterSpec spec) {
+        LocalCluster cluster = startWithoutNodes(spec);
+        try {
+            cluster.startNodes();
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Like {@link #start}, but the caller can write to the formatted store before it calls {@link #startNodes}. */
+    public static LocalCluster startWithoutNodes(ClusterSpec spec) {
+        CoreAllocation cores = new CoreAllocation(spec.nodeCount(), spec.nodeCores(), SystemCommand::run);
+        ProcessLauncher launcher = new ProcessLauncher(
+                spec.directory().resolve("logs"), spec.store() instanceof StoreSpec.Emulated, spec.credentials());
+        try {
+            return new LocalCluster(spec, launcher, cores);
+        } catch (RuntimeException e) {
+            launcher.close();
+            cores.close();
+            throw e;
+        }
+    }
+
+    /** Starts the nodes that are not running, in parallel, and blocks until each accepts requests. */
+    public void startNodes() {
+        runOnEachNode(node -> {
+            if (!node.isAlive()) {
+                node.start();
+            }
+        });
+    }
+
+    /** Sends SIGKILL to all nodes. They are paused first, so that none starts to take over from another. */
+    public void killNodes() {
+        runOnEachNode(LocalNode::pause);
+        runOnEachNode(LocalNode::kill);
+    }
+
+    public List<LocalNode> getNodes() {
+        return nodes;
+    }
+
+    /** Returns each node's {@code host:port} for clients. */
+    public List<String> getNodeAddresses() {
+        return nodes.stream().map(LocalNode::getAddress).toList();
+    }
+
+    public ClusterEndpoint getEndpoint() {
+        return new ClusterEndpoint(
+                getNodeAddresses(),
+                spec.credentials()
+                        .map(ClusterCredentials::loadAdminCredentials)
+                        .orElseGet(InsecureChannelCredentials::create));
+    }
+
+    public LocalZooKeeper getZooKeeper() {
+        return zooKeeper;
+    }
+
+    /** Returns the value of the nodes' {@code --store} option. */
+    public String getStoreUri() {
+        return storeUri;
+    }
+
+    /** Makes the nodes that start from now on reach the same store through {@code uri}, such as that of a proxy. */
+    public void setNodeStoreUri(String uri) {
+        nodeStoreUri = uri;
+    }
+
+    /** Adds {@code options} to the command line of each node that starts from now on. */
+    public void setNodeOptions(List<String> options) {
+        nodeOptions = List.copyOf(options);
+    }
+
+    /** Adds {@code options} to the JVM options of each node that starts from now on. */
+    public void setNodeJvmOptions(List<String> options) {
+        nodeJvmOptions = List.copyOf(options);
+    }
+
+    /** Returns the emulator's {@code host:port}, or empty if the store is external. */
+    public Optional<String> getEmulatorAddress() {
+        return Optional.ofNullable(emulator).map(ChildProcess::awaitReady);
+    }
+
+    /** Returns the emulator's URL, or empty if the store is external. */
+    public Optional<URI> getEmulatorEndpoint() {
+        return getEmulatorAddress().map(this::toEndpoint);
+    }
+
+    /** Returns the file from which an in-memory emulator loads a history plan, if the file exists. */
+    public Path getHistoryFile() {
+        return spec.directory().resolve("history.json");
+    }
+
+    public Path getLogDirectory() {
+        return spec.directory().resolve("logs");
+    }
+
+    /** Returns the usage of all node processes, including those that have exited. */
+    public ResourceUsage sampleNodeUsage() {
+        return nodes.stream().map(LocalNode::sampleUsage).reduce(ResourceUsage.NONE, ResourceUsage::plus);
+    }
+
+    /** Returns the emulator's usage, or empty if the store is external. */
+    public Optional<ResourceUsage> sampleEmulatorUsage() {
+        return Optional.ofNullable(emulator).map(ChildProcess::sampleUsage);
+    }
+
+    /** Describes each node or emulator process that exited without being stopped or killed through this class. */
+    public List<String> describeUnexpectedExits() {
+        return Stream.concat(Stream.ofNullable(emulator), nodes.stream().flatMap(LocalNode::streamProcesses))
+                .flatMap(process -> process.describeUnexpectedExit().stream())
+                .toList();
+    }
+
+    /** Kills all processes. No acknowledged data is lost, unless the emulator holds its objects in memory. */
+    @Override
+    public void close() {
+        nodes.forEach(LocalNode::kill);
+        launcher.close();
+        cores.close();
+    }
+
+    private ChildProcess launchEmulator(StoreSpec.Emulated store) {
+        List<String> arguments =
+                new ArrayList<>(List.of("emulator", "--port", "0", "--profile", store.profile(), "--bucket", BUCKET));
+        arguments.addAll(
+                store.durable()
+                        ? List.of(
+                                "--data-directory",
+                                spec.directory().resolve("store").toString())
+                        : List.of(
+                                "--memory",
+                                "--preallocate-mb",
+                                Long.toString(store.preallocatedMb()),
+                                "--history",
+                                getHistoryFile().toString()));
+        spec.credentials()
+                .ifPresent(tls -> arguments.addAll(
+                        List.of("--token-file", tls.getEmulatorTokenFile().toString())));
+        return launchTool(addListenerArguments(arguments));
+    }
+
+    private List<String> addListenerArguments(List<String> arguments) {
+        List<String> result = new ArrayList<>(arguments);
+        spec.credentials().ifPresent(tls -> result.addAll(tls.getListenerArguments()));
+        return result;
+    }
+
+    private URI toEndpoint(String address) {
+        return URI.create((spec.credentials().isPresent() ? "https://" : "http://") + address);
+    }
+
+    private ChildProcess launchTool(List<String> arguments) {
+        return launcher.launch(arguments.getFirst(), JvmKind.TOOL, List.of(), cores.getSharedCores(), arguments);
+    }
+
+    private LocalNode createNode(int index, Partition partition) {
+        String id = "node-" + index;
+        List<String> arguments = addListenerArguments(List.of("node"));
+        spec.credentials()
+                .ifPresent(tls -> arguments.addAll(
+                        List.of("--config", tls.getNodeConfigFile().toString())));
+        return new LocalNode(
+                id,
+                spec.firstNodePort() == 0 ? LoopbackPorts.findFreePort() : spec.firstNodePort() + index,
+                options -> launcher.launch(
+                        id,
+                        JvmKind.NODE,
+                        nodeJvmOptions,
+                        cores.getNodeCores(index),
+                        // The fields are read at each launch, since their setters follow the constructor.
+                        Stream.of(arguments, List.of("--store", nodeStoreUri), nodeOptions, options)
+                                .flatMap(List::stream)
+                                .toList()),
+                zooKeeper::getAddress,
+                spec.partitionable() ? new NodeProxies(partition, index) : null);
+    }
+
+    private void runOnEachNode(Consumer<LocalNode> action) {
+        try {
+            CompletableFuture.allOf(nodes.stream()
+                            .map(node ->
+                                    CompletableFuture.runAsync(() -> action.accept(node), Thread::startVirtualThread))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}

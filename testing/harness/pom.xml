@@ -1,0 +1,56 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.epochstore</groupId>
+    <artifactId>epochstore-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../..</relativePath>
+  </parent>
+
+  <artifactId>epochstore-harness</artifactId>
+  <description>The load generator, the fault driver and the history checker.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-emulator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-localcluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-simulator</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,126 @@
+package io.epochstore.harness.benchmark;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.harness.fault.HostFault;
+import io.epochstore.harness.report.HostResult;
+import io.epochstore.harness.report.HostResult.UsageSample;
+import io.epochstore.harness.task.TaskGroup;
+import io.epochstore.harness.trace.Interval;
+import io.epochstore.harness.trace.RunClock;
+import io.epochstore.harness.trace.ViolationKind;
+import io.epochstore.harness.trace.Violations;
+import io.epochstore.localcluster.LocalNode;
+import io.epochstore.localcluster.NodeHost;
+import io.epochstore.localcluster.ResourceUsage;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * One host's part of a distributed run: it runs a node, injects that node's faults and samples its resource usage. It
+ * listens on no socket, and follows only the {@link Schedule}. Thread-safe.
+ */
+public final class HostRun implements AutoCloseable {
+    private static final long SAMPLE_INTERVAL_MICROS = 1_000_000;
+
+    /** Bounds the samples of a host that is never stopped. */
+    private static final double MAX_SETTLE_SECONDS = 6 * 3600;
+
+    private final int nodeIndex;
+    private final Schedule schedule;
+    private final BenchmarkListener listener;
+    private final List<HostFault> faults;
+    private final NodeHost host;
+    private final Violations violations = new Violations();
+    private final TaskGroup tasks = new TaskGroup(violations::addFailure);
+    private final Queue<UsageSample> samples = new ConcurrentLinkedQueue<>();
+    private volatile Optional<Interval> knownWindow = Optional.empty();
+
+    public HostRun(Schedule schedule, int nodeIndex, NodeHost.Spec spec, BenchmarkListener listener) {
+        int nodeCount = schedule.workload().nodes();
+        checkArgument(
+                nodeIndex >= 0 && nodeIndex < nodeCount,
+                "the index must be from 0 to %s, but is %s",
+                nodeCount - 1,
+                nodeIndex);
+        this.nodeIndex = nodeIndex;
+        this.listener = listener;
+        this.schedule = schedule;
+        faults = HostFault.computeSchedule(schedule.workload()).stream()
+                .filter(fault -> fault.nodeIndex() == nodeIndex)
+                .toList();
+        host = new NodeHost(HostFault.formatNodeId(nodeIndex), spec);
+    }
+
+    /** Starts the node and the schedule, and returns the node's address once it accepts requests. */
+    public String startNode() {
+        host.getNode().start();
+        tasks.startTask("fault injection", this::followSchedule);
+        return host.getNode().getAddress();
+    }
+
+    /** Ends the schedule, kills the node and returns the result, unless the start time is still unknown. */
+    public Optional<HostResult> finishRun() {
+        close();
+        addSample();
+        host.describeUnexpectedExits().forEach(exit -> violations.add(ViolationKind.UNEXPECTED_EXIT, "%s", exit));
+        return knownWindow.map(
+                window -> new HostResult(nodeIndex, window, List.copyOf(samples), violations.toSummary()));
+    }
+
+    @Override
+    public void close() {
+        tasks.close();
+        host.close();
+    }
+
+    private void followSchedule() throws InterruptedException {
+        listener.onPhase(BenchmarkListener.Phase.AWAIT_START);
+        Interval window = schedule.awaitIntervals().window();
+        knownWindow = Optional.of(window);
+        tasks.startTask("usage sampling", () -> sampleUsage(window));
+        for (HostFault fault : faults) {
+            injectFault(fault, window);
+        }
+    }
+
+    private void injectFault(HostFault fault, Interval window) throws InterruptedException {
+        LocalNode node = host.getNode();
+        long endMicros = window.resolveTime(fault.endSeconds());
+        RunClock.sleepUntil(window.resolveTime(fault.startSeconds()));
+        listener.onFault(fault.type() + " of " + node.getId() + " starts");
+        switch (fault.type()) {
+            case KILL -> {
+                node.kill();
+                RunClock.sleepUntil(endMicros);
+                node.start();
+            }
+            case PAUSE -> {
+                node.pause();
+                RunClock.sleepUntil(endMicros);
+                node.resume();
+            }
+            case ROLLING_RESTART -> {
+                node.stop();
+                node.start();
+            }
+            default -> throw new IllegalArgumentException("a host cannot inject " + fault.type());
+        }
+        listener.onFault(fault.type() + " of " + node.getId() + " ends");
+    }
+
+    private void sampleUsage(Interval window) throws InterruptedException {
+        long endMicros = window.extendBy(MAX_SETTLE_SECONDS).endMicros();
+        for (long micros = window.startMicros(); micros <= endMicros; micros += SAMPLE_INTERVAL_MICROS) {
+            RunClock.sleepUntil(micros);
+            addSample();
+        }
+    }
+
+    private void addSample() {
+        ResourceUsage usage = host.getNode().sampleUsage();
+        samples.add(new UsageSample(RunClock.readMicros(), usage.cpuTime().toMillis(), usage.peakRssBytes()));
+    }
+}
