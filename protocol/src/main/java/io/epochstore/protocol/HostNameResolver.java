@@ -12,7 +12,6 @@ import io.grpc.StatusOr;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.stream.Stream;
@@ -71,14 +70,9 @@ final class HostNameResolver extends NameResolver {
         listener = null;
     }
 
+    /** Uses no proxy: for a host name with an underscore, gRPC's detector only logs a stack trace. */
     private StatusOr<List<EquivalentAddressGroup>> resolveAddress() {
         try {
-            SocketAddress proxied = arguments
-                    .getProxyDetector()
-                    .proxyFor(InetSocketAddress.createUnresolved(address.getHost(), address.getPort()));
-            if (proxied != null) {
-                return StatusOr.fromValue(List.of(new EquivalentAddressGroup(proxied)));
-            }
             return StatusOr.fromValue(Stream.of(InetAddress.getAllByName(address.getHost()))
                     .map(host -> new EquivalentAddressGroup(new InetSocketAddress(host, address.getPort())))
                     .toList());

@@ -115,7 +115,9 @@ class ListenerMemoryTest {
         byte unknownType = 0x7F;
         ByteString frames = repeatBytes(RawConnection.encodeFrame(unknownType, 0, 0, new byte[16_000]), 200);
         for (int index = 0; index < 40; index++) {
-            openConnection().sendBytes(frames.substring(0, frames.size() - 1).toByteArray());
+            RawConnection connection = openConnection();
+            connection.startCall(SegmentServiceGrpc.getAppendMethod());
+            connection.sendBytes(frames.substring(0, frames.size() - 1).toByteArray());
         }
 
         assertServesPing();

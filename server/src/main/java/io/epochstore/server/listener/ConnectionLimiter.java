@@ -54,7 +54,11 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
             @Override
             protected void initChannel(Channel channel) {
                 var connection = new ClientConnection(channel, budgets);
-                channel.pipeline().addFirst(connection, new ReadBufferCompactor());
+                channel.pipeline()
+                        .addFirst(
+                                connection,
+                                new AnonymousReadThrottle(connection.getMemory()),
+                                new ReadBufferCompactor());
                 addConnection(connection);
                 channel.closeFuture().addListener(_ -> removeConnection(connection));
                 if (!connection.getMemory().tryOpen()) {

@@ -33,7 +33,8 @@ final class ReadBufferCompactor extends ChannelInboundHandlerAdapter {
     /** Passes the end of a large read separately, so that the last input of a decoder is always small. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        if (firstRead && context.pipeline().get(SslHandler.class) instanceof SslHandler tls) {
+        SslHandler tls = firstRead ? context.pipeline().get(SslHandler.class) : null;
+        if (tls != null) {
             tls.setCumulator(ReadBufferCompactor::cumulateInput);
         }
         firstRead = false;

@@ -25,6 +25,11 @@ final class QueryLimiter {
             throw new RequestException(
                     ErrorReason.OVERLOADED, "the node is at its limit of " + PERMIT_COUNT + " queries in progress");
         }
-        return query.get().whenComplete((_, _) -> permits.release(permitCount));
+        try {
+            return query.get().whenComplete((_, _) -> permits.release(permitCount));
+        } catch (RuntimeException failure) {
+            permits.release(permitCount);
+            throw failure;
+        }
     }
 }

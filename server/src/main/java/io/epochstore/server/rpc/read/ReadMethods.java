@@ -33,8 +33,8 @@ public final class ReadMethods {
         ServerCalls.ServerStreamingMethod<ReadRequest, PayloadResponse> read = (request, responses) ->
                 new RangeReadCall(router.restrictToCaller(), scheduler, openAccount(rangeBudget), request, responses)
                         .start(readPermits);
-        ServerCalls.BidiStreamingMethod<SubscribeRequest, PayloadResponse> subscribe =
-                responses -> new SubscribeCall(router.restrictToCaller(), openAccount(subscriptionBudget), responses);
+        ServerCalls.BidiStreamingMethod<SubscribeRequest, PayloadResponse> subscribe = responses -> new SubscribeCall(
+                router.restrictToCaller(), scheduler.newSerialExecutor(), openAccount(subscriptionBudget), responses);
         return List.of(
                 ServerMethodDefinition.create(
                         replaceResponseMarshaller(SegmentServiceGrpc.getReadMethod()),

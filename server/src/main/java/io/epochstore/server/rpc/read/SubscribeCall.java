@@ -13,6 +13,7 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscriptionLimit;
 import io.epochstore.protocol.v1.SubscriptionStart;
+import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.EvictingBudget;
@@ -21,14 +22,12 @@ import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -52,9 +51,10 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
     /** The heap of a subscription or a session, here and in its container. */
     private static final int ITEM_BYTES = 640;
 
-    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
     private final RequestRouter router;
+    private final SerialExecutor retryExecutor;
     private final ResponseStream<PayloadResponse> responses;
     private final EvictingBudget.Account sendAccount;
     private final CallControl control = CallControl.getCurrent();
@@ -88,8 +88,13 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
 
     private record Attachment(Subscription subscription, TailSession session) {}
 
-    SubscribeCall(RequestRouter router, EvictingBudget.Account sendAccount, StreamObserver<PayloadResponse> observer) {
+    SubscribeCall(
+            RequestRouter router,
+            SerialExecutor retryExecutor,
+            EvictingBudget.Account sendAccount,
+            StreamObserver<PayloadResponse> observer) {
         this.router = router;
+        this.retryExecutor = retryExecutor;
         this.sendAccount = sendAccount;
         this.responses = new ResponseStream<>(observer, ResponseStream.READY_WHEN_EMPTY);
         this.batcher = new EventBatcher(responses::sendResponse);
@@ -238,7 +243,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest>, TailListe
     }
 
     private void scheduleRetry() {
-        RETRY_EXECUTOR.execute(() -> control.runOrAbort(this::reattachThrottled));
+        var _ = retryExecutor.schedule(RETRY_DELAY, () -> control.runOrAbort(this::reattachThrottled));
     }
 
     /** Reserves memory first, since each attachment reads the refused event again, possibly from the store. */
