@@ -78,6 +78,14 @@ groups:
           summary: "Over 5% of object store requests fail"
           runbook: docs/runbook.md#store-outage
 
+      - alert: EpochstoreCredentialsRefused
+        expr: sum by (job, instance) (rate(epochstore_access_refusals_total[1m])) > 0.1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing calls for their credentials"
+          runbook: docs/runbook.md#refused-credentials
+
       - alert: EpochstoreDataCorrupted
         expr: increase(epochstore_request_errors_total{reason="DATA_CORRUPTED"}[15m]) > 0
         labels: {severity: critical}
