@@ -44,6 +44,12 @@ public record NodeConfig(
                 clientAddress == null || clientAddress.hasPort(), "advertised address %s has no port", clientAddress);
         checkArgument(
                 peerAddress == null || peerAddress.hasPort(), "advertised peer address %s has no port", peerAddress);
+        HostAndPort advertisedToPeers = peerAddress != null ? peerAddress : clientAddress;
+        String peerHost = advertisedToPeers != null ? advertisedToPeers.getHost() : bindAddress.getHostString();
+        checkArgument(
+                security.getIdentity().isEmpty() || !peerHost.contains("_"),
+                "TLS cannot verify the host %s, which has an underscore; set peer-advertise to another name or an IP address",
+                peerHost);
     }
 
     /** Returns the identity of a process that listens on {@code boundPort}. */

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.epochstore.core.api.NameScope;
+import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
 import io.epochstore.protocol.v1.ListSegmentsRequest;
@@ -27,6 +29,7 @@ import io.epochstore.server.security.Grant;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.TlsIdentity;
 import io.epochstore.server.security.TokenDigest;
+import io.epochstore.server.security.ZooKeeperSecurity;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.StatusException;
@@ -37,6 +40,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -136,6 +140,24 @@ class ForwardingAuthorizationTest {
         assertThat(relay.getChargedBytes("responses")).isLessThan(2 << 20);
         call.cancel("end of test", null);
         waitUntil("the owner's call has ended", () -> owner.getChargedBytes("calls") == 0);
+    }
+
+    @Test
+    void tlsNodeRefusesAPeerHostThatNoRelayCouldVerify() {
+        var address = new InetSocketAddress(TestListener.HOST, 0);
+
+        assertThatThrownBy(() -> new NodeConfig(
+                        "node",
+                        "unused",
+                        address,
+                        address,
+                        HostAndPort.fromParts("node_1", 7400),
+                        null,
+                        ListenerSecurity.create(identity, List.of(), List.of()),
+                        ZooKeeperSecurity.NONE,
+                        ListenerLimits.DEFAULT,
+                        ContainerConfig.DEFAULT))
+                .hasMessageStartingWith("TLS cannot verify the host node_1");
     }
 
     private List<String> fetchScope(String authorization, String targetId) throws StatusException {
