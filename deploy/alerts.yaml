@@ -24,7 +24,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is draining or is not a live member"
+          summary: "{{ $labels.instance }} is draining, excluded or stalled, or is not a live member"
           runbook: docs/runbook.md#node-loss
 
       - alert: EpochstoreContainersUnavailable

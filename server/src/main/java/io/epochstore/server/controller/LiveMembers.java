@@ -34,6 +34,7 @@ final class LiveMembers {
     private final MembershipPolicy membership;
     private final Map<Long, MemberEntry.Builder> entries = new LinkedHashMap<>();
     private final Set<Long> reportedMembers = new HashSet<>();
+    private final Set<Long> suspects = new HashSet<>();
     private final Set<Long> refusingMembers;
     private final Set<Long> impairedMembers;
 
@@ -122,6 +123,11 @@ final class LiveMembers {
         });
     }
 
+    /** Gives {@code member} no container in this round, because a trial has yet to show whether it works. */
+    void addSuspect(long member) {
+        suspects.add(member);
+    }
+
     /** Excludes {@code member}, if it is live. If only some clients cannot use it, it keeps its containers. */
     void recordFault(long member, Exclusion fault) {
         if (!entries.containsKey(member) || isExcluded(member)) {
@@ -153,6 +159,7 @@ final class LiveMembers {
         }
         if (!cluster.reachesZooKeeper(member)
                 || getState(member).isOnProbation(member, cluster.nowNanos())
+                || suspects.contains(member)
                 || health.isFailed()
                 || health.hasStoreHealth(StoreHealth.UNREACHABLE)
                 || hasUnservedDemand(member)) {

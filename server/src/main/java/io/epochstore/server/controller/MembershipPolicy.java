@@ -52,7 +52,7 @@ final class MembershipPolicy {
             getState(entry.getMember()).applyEntry(entry, entryNanos);
             recordHealth(entry, cluster);
         }
-        if (cluster.isInMinority() || isFailedOverByAnother(cluster)) {
+        if (cluster.isInMinority() || cluster.hasLostStoreAndOnlyPeer() || isFailedOverByAnother(cluster)) {
             selfSuspicion.extendDeadline(RECONNECTION_PERIOD, nowNanos);
         }
         statesByNodeId.forEach((nodeId, state) -> {

@@ -48,6 +48,14 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
         return isTrueOfMostMembers(PeerHealth::isFailed);
     }
 
+    /** In a cluster of two members, the store is the only third party. */
+    boolean hasLostStoreAndOnlyPeer() {
+        return getHealth(self).hasStoreHealth(StoreHealth.SUSPECT, StoreHealth.UNREACHABLE)
+                && view.getLiveMembers().size() == 2
+                && view.getLiveMembers().stream()
+                        .anyMatch(entry -> getHealth(entry).isSilent());
+    }
+
     /** Returns whether another observer hears a member that this one does not. */
     boolean hasUnreachableMember() {
         return view.assignment().getMembersList().stream()

@@ -55,6 +55,7 @@ final class ProgressPolicy {
             failOverStalledContainers(next, member, members, cluster);
             handOffStoppedContainer(next, member, members, cluster);
         }
+        trialsByContainer.values().forEach(trial -> members.addSuspect(trial.suspect()));
     }
 
     /** Returns what remains of {@code trial} after the {@code report} of the container's current {@code owner}. */
@@ -65,6 +66,9 @@ final class ProgressPolicy {
             return owner == trial.suspect()
                     ? Optional.empty()
                     : Optional.of(new Trial(NO_MEMBER, trial.fault(), true, new Timer()));
+        }
+        if (report.getState() == HostedContainer.State.FAILED && report.getWaitMillis() == 0) {
+            return Optional.empty(); // The container is damaged.
         }
         if (report.getState() != HostedContainer.State.SERVING
                 || report.getWaitMillis() > PeerHealth.CONGESTED_LATENCY_MILLIS) {

@@ -39,6 +39,16 @@ class MembershipPolicyTest extends ControllerFixture {
     }
 
     @Test
+    void memberWithoutStoreDoesNotFailOverItsOnlyPeer() {
+        failures.put(3L, PeerHealth.Missing.REFUSED);
+        runForSeconds(1);
+
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        storeHealths.put(1L, StoreHealth.SUSPECT);
+        assertNothingMoves();
+    }
+
+    @Test
     void lostSessionsAloneMoveNothing() {
         registrations.keySet().retainAll(Set.of(1L));
         assertNothingMoves();

@@ -72,6 +72,16 @@ class ProgressPolicyTest extends ControllerFixture {
     }
 
     @Test
+    void suspectReceivesNoContainerWhileTrialAwaitsAppend() {
+        Assignment initial = assignment;
+        stalls = (member, _) -> member == 2;
+        receivesAppends = (_, containerId) -> initial.getContainers(containerId).getOwner() != 2;
+        runForSeconds(8);
+
+        assertThat(countContainers(2)).isZero();
+    }
+
+    @Test
     void dampingDelaysFailoverOfStalledContainers() {
         startDamping(Stall.STORE);
         runForSeconds(15);
