@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applies each kind of damage to each object of one container of the {@link FixtureBucket}. */
 class DamagedObjectTest {
-    private static final NavigableMap<String, byte[]> INTACT = FixtureBucket.readObjects();
+    private static final NavigableMap<String, byte[]> INTACT = FixtureBucket.readObjects(1);
 
     enum Damage {
         FIRST_BYTE_CHANGED,

@@ -16,7 +16,7 @@ import java.util.NavigableMap;
 import java.util.UUID;
 
 /**
- * A bucket that the first release wrote, and what it holds.
+ * A bucket that each format version has written, and what it holds.
  *
  * <p>Container 3 has four epochs, tables on two levels, packs, segment chunks, a live log in the last two epochs, pending
  * intents, garbage marked in the journal and the tables, and a truncation and a deletion that await marking. Its last owner
@@ -44,8 +44,8 @@ final class FixtureBucket {
 
     private FixtureBucket() {}
 
-    static NavigableMap<String, byte[]> readObjects() {
-        return ObjectArchive.readObjects(1, FILE_NAME);
+    static NavigableMap<String, byte[]> readObjects(int formatVersion) {
+        return ObjectArchive.readObjects(formatVersion, FILE_NAME);
     }
 
     /** Writes an equivalent bucket with the current code. */

@@ -8,19 +8,21 @@ import io.epochstore.core.format.ObjectArchive;
 import io.epochstore.core.fsck.FsckReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Every release must open the bucket that the first one wrote. Never replace the stored bucket. */
+/** Every release must open the buckets that the earlier ones wrote. Never replace a released bucket. */
 class FixtureBucketTest {
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void storedBucketIsReadCompactedAndCollected(boolean crashed) {
+    @CsvSource({"1, 1, false", "1, 1, true", "2, 2, false", "2, 2, true"})
+    void storedBucketIsReadCompactedAndCollected(int formatVersion, int journalSealCount, boolean crashed) {
         runScenario(cluster -> {
-            cluster.getObjects().putAll(FixtureBucket.readObjects());
+            cluster.getObjects().putAll(FixtureBucket.readObjects(formatVersion));
             if (crashed) {
                 // The last slots of the last epoch are its owner's seals.
                 cluster.getObjects().remove(cluster.findKeys("c3/E4/log/").getLast());
-                cluster.getObjects().remove(cluster.findKeys("c3/E4/journal/").getLast());
+                cluster.findKeys("c3/E4/journal/").reversed().stream()
+                        .limit(journalSealCount)
+                        .forEach(cluster.getObjects()::remove);
             }
             FsckReport stored = cluster.runFsck();
             assertThat(stored.problems()).isEmpty();

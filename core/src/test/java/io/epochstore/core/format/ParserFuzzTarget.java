@@ -18,6 +18,7 @@ import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.Envelope;
+import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.IncompatibleStoreException;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.Slot;
@@ -47,7 +48,8 @@ import java.util.function.IntConsumer;
  */
 public final class ParserFuzzTarget {
     private static final int RAW_INPUT_FLAG = 0x80;
-    private static final Map<String, byte[]> GOLDEN_OBJECTS = ObjectArchive.readObjects(1, SampleObjects.GOLDEN_FILE);
+    private static final Map<String, byte[]> GOLDEN_OBJECTS =
+            ObjectArchive.readObjects(Format.VERSION, SampleObjects.GOLDEN_FILE);
     private static final InMemoryObjectStore OBJECTS = new InMemoryObjectStore();
     private static final ContainerStore STORE = SampleObjects.openStore(OBJECTS);
     private static final Scheduler SCHEDULER = new InlineScheduler();
@@ -168,7 +170,7 @@ public final class ParserFuzzTarget {
 
     private static void parseTableBlock(byte[] block) {
         byte[] entries = new BinaryWriter()
-                .writeBytes(GOLDEN.describeTable(2, 1).lastKey())
+                .writeBytes(GOLDEN.describeTable(Format.VERSION, 2, 1).lastKey())
                 .writeVarInt(block.length)
                 .writeInt(Checksums.computeCrc32c(block, 0, block.length))
                 .toByteArray();
@@ -180,7 +182,8 @@ public final class ParserFuzzTarget {
     private static void readTable(int indexSizeBytes) {
         int sizeBytes = OBJECTS.getObjects().get(GOLDEN.getTableKey().format()).length;
         var rows = new MetadataView(
-                STORE.containerId(), TABLES.openView(List.of(GOLDEN.describeTable(sizeBytes, indexSizeBytes))));
+                STORE.containerId(),
+                TABLES.openView(List.of(GOLDEN.describeTable(Format.VERSION, sizeBytes, indexSizeBytes))));
         var _ = rows.getSegmentId(SampleObjects.NAME);
         var _ = rows.getProgress(SEGMENT_ID);
         var _ = rows.findOffsetByTime(SEGMENT_ID, 0, SampleObjects.TIME_MILLIS);
@@ -189,7 +192,12 @@ public final class ParserFuzzTarget {
         var _ = rows.scanWriters(SEGMENT_ID).toList();
         var _ = rows.scanPacks().toList();
         var _ = rows.scanGarbage().toList();
-        var _ = rows.scanAllExtents().map(ExtentRow::getLocation).toList();
+        var _ = rows.scanAllExtents()
+                .filter(extent -> !extent.isDamaged())
+                .map(ExtentRow::getLocation)
+                .toList();
+        var _ = rows.scanDamagedExtents().toList();
+        var _ = rows.scanQuarantine().toList();
     }
 
     /** Runs each task in the call that starts it, which is enough for reads of a store that never blocks. */

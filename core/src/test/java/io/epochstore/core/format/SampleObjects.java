@@ -16,6 +16,8 @@ import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.EnsembleRecord;
+import io.epochstore.core.layout.EnsembleRecords;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
@@ -33,6 +35,7 @@ import io.epochstore.core.metadata.GarbageRow;
 import io.epochstore.core.metadata.MetadataBatch;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.metadata.PackRow;
+import io.epochstore.core.metadata.QuarantineRow;
 import io.epochstore.core.metadata.SegmentProgressRow;
 import io.epochstore.core.metadata.SegmentRow;
 import io.epochstore.core.metadata.TimeIndex;
@@ -69,6 +72,7 @@ record SampleObjects(long base) {
     static final String NAME = "größe/1";
     static final String PAYLOAD = "payload";
     static final long TIME_MILLIS = 1_893_456_000_000L;
+    static final EnsembleRecord ENSEMBLE = new EnsembleRecord(-8, true, "node-4");
     private static final UUID WRITER_ID = new UUID(-2, 3);
 
     static ContainerStore openStore(ObjectStore objects) {
@@ -175,6 +179,28 @@ record SampleObjects(long base) {
                 SEGMENT_ID, startOffset, PAYLOAD.length(), getPackKey(), PAYLOAD.length() + Integer.BYTES, times);
     }
 
+    ExtentRow getDamagedExtent() {
+        return ExtentRow.ofDamagedRange(
+                SEGMENT_ID - 1,
+                getExtent().startOffset(),
+                PAYLOAD.length(),
+                getLogKey(),
+                getExtent().timeIndex());
+    }
+
+    ExtentRow getLostExtent() {
+        return ExtentRow.ofLostRange(
+                SEGMENT_ID - 2,
+                getExtent().startOffset(),
+                PAYLOAD.length(),
+                getPackKey(),
+                getExtent().timeIndex());
+    }
+
+    QuarantineRow getQuarantine() {
+        return new QuarantineRow(getTableKey(), true, "reason");
+    }
+
     PackRow getPack() {
         return new PackRow(getPackKey(), 300, TIME_MILLIS, List.of(PackRow.LiveExtent.of(getExtent())));
     }
@@ -189,6 +215,7 @@ record SampleObjects(long base) {
         ContainerStore store = openStore(objects);
         RandomGenerator constantRandom = CLUSTER_ID::getMostSignificantBits;
         ClusterRecord.format(List.of(objects), List.of("bucket"), 256, constantRandom);
+        new EnsembleRecords(objects, CLUSTER_ID).createIfAbsent(1, ENSEMBLE);
         new Simulation(0).run(simulated -> {
             var environment = new Environment(simulated.clock(), constantRandom, simulated.scheduler());
             writeEpochs(store, environment);
@@ -258,6 +285,9 @@ record SampleObjects(long base) {
         rows.putPack(getPack());
         rows.addGarbage(getGarbage().key(), getGarbage().sizeBytes(), TIME_MILLIS);
         rows.putExtent(getExtent());
+        rows.putExtent(getDamagedExtent());
+        rows.putExtent(getLostExtent());
+        rows.putQuarantine(getQuarantine());
         tables.flush(rows.getChanges(), getTableKey());
     }
 
@@ -275,14 +305,18 @@ record SampleObjects(long base) {
         return Bytes.indexOf(object, "EPST".getBytes(UTF_8));
     }
 
-    /** Returns the descriptor of a table chunk whose last row is the sample extent. */
-    TableChunkDescriptor describeTable(int sizeBytes, int indexSizeBytes) {
-        byte[] lastKey = new BinaryWriter()
-                .writeByte(10)
-                .writeLong(SEGMENT_ID)
-                .writeLong(getExtent().getEndOffset())
-                .writeLong(TIME_MILLIS)
-                .toByteArray();
-        return new TableChunkDescriptor(getTableKey(), 0, sizeBytes, indexSizeBytes, new byte[0], lastKey);
+    /** Returns the descriptor of a table chunk with the sample rows of {@code formatVersion}. */
+    TableChunkDescriptor describeTable(int formatVersion, int sizeBytes, int indexSizeBytes) {
+        BinaryWriter lastKey = formatVersion == 1
+                ? new BinaryWriter()
+                        .writeByte(10)
+                        .writeLong(SEGMENT_ID)
+                        .writeLong(getExtent().getEndOffset())
+                        .writeLong(TIME_MILLIS)
+                : new BinaryWriter()
+                        .writeByte(12)
+                        .writeRawBytes(getTableKey().format().getBytes(UTF_8));
+        return new TableChunkDescriptor(
+                getTableKey(), 0, sizeBytes, indexSizeBytes, new byte[0], lastKey.toByteArray());
     }
 }

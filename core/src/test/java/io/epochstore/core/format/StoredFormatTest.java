@@ -10,6 +10,7 @@ import io.epochstore.core.journal.JournalRecord;
 import io.epochstore.core.journal.JournalState;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.EnsembleRecords;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
@@ -19,6 +20,8 @@ import io.epochstore.core.log.LogHeader;
 import io.epochstore.core.log.LogReader;
 import io.epochstore.core.log.StoredLogHeader;
 import io.epochstore.core.metadata.Counter;
+import io.epochstore.core.metadata.DamagedExtentRow;
+import io.epochstore.core.metadata.ExtentRow;
 import io.epochstore.core.metadata.MetadataView;
 import io.epochstore.core.table.TableView;
 import io.epochstore.core.takeover.EpochRecord;
@@ -26,6 +29,7 @@ import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.simulator.Simulation;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -67,12 +71,14 @@ class StoredFormatTest {
                 .isEqualTo(new ClusterRecord(SampleObjects.CLUSTER_ID, 256, List.of("bucket")));
         ContainerStore store = SampleObjects.openStore(objects);
         assertSlots(expected, store, formatVersion);
+        assertThat(new EnsembleRecords(objects, SampleObjects.CLUSTER_ID).readRecord(1))
+                .isEqualTo(formatVersion == 1 ? Optional.empty() : Optional.of(SampleObjects.ENSEMBLE));
         assertEpochs(store, formatVersion);
         new Simulation(0).run(environment -> {
             byte[] table = objects.getObjects().get(expected.getTableKey().format());
             TableView view = SampleObjects.openTables(store, environment.scheduler())
-                    .openView(List.of(
-                            expected.describeTable(table.length, table.length - SampleObjects.findEnvelope(table))));
+                    .openView(List.of(expected.describeTable(
+                            formatVersion, table.length, table.length - SampleObjects.findEnvelope(table))));
             assertRows(expected, new MetadataView(store.containerId(), view), formatVersion);
             var chunks = new ChunkReader(store, environment.scheduler());
             assertChunk(expected.getExtent().getLocation(), chunks);
@@ -129,6 +135,17 @@ class StoredFormatTest {
         assertThat(rows.scanGarbage()).containsExactly(expected.getGarbage());
         assertThat(rows.findExtent(SEGMENT_ID, expected.getExtent().getEndOffset() - 1))
                 .contains(expected.getExtent());
+        if (formatVersion > 1) {
+            ExtentRow damaged = expected.getDamagedExtent();
+            for (ExtentRow extent : List.of(damaged, expected.getLostExtent())) {
+                assertThat(rows.findExtent(extent.segmentId(), extent.startOffset()))
+                        .contains(extent);
+            }
+            assertThat(rows.scanDamagedExtents())
+                    .containsExactly(new DamagedExtentRow(
+                            expected.getLogKey(), damaged.segmentId(), damaged.startOffset(), damaged.length()));
+            assertThat(rows.scanQuarantine()).containsExactly(expected.getQuarantine());
+        }
     }
 
     private static void assertChunk(ChunkExtent expected, ChunkReader chunks) {
