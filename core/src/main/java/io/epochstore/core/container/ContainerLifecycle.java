@@ -293,7 +293,9 @@ final class ContainerLifecycle {
     }
 
     private void onHandoffRefused(ContainerException failure) {
-        if (phase != Phase.HANDING_OFF && phase != Phase.TERMINATED) {
+        if (phase == Phase.DAMAGED) {
+            finishHandoff();
+        } else if (phase != Phase.HANDING_OFF && phase != Phase.TERMINATED) {
             terminateAfterFailure(failure);
         }
     }

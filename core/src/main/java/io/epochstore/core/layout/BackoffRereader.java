@@ -18,7 +18,9 @@ import java.util.function.Supplier;
 public record BackoffRereader(
         Environment environment, Predicate<String> isKnownDamaged, Consumer<CorruptObjectException> onConfirmed)
         implements Rereader {
-    private static final Duration CORRUPT_TIMEOUT = Duration.ofSeconds(1);
+    /** A corrupt object gets a shorter timeout than an absent one, since each attempt transfers its bytes. */
+    private static final int CORRUPT_TIMEOUT_DIVISOR = 4;
+
     private static final Duration INITIAL_DELAY = Duration.ofMillis(20);
     private static final Duration MAX_DELAY = Duration.ofMillis(500);
 
@@ -38,7 +40,7 @@ public record BackoffRereader(
                                 || !delays.sleepWithin(
                                         failure.isMissing() || failure.isRefused()
                                                 ? missingTimeout
-                                                : CORRUPT_TIMEOUT))) {
+                                                : missingTimeout.dividedBy(CORRUPT_TIMEOUT_DIVISOR)))) {
                     onConfirmed.accept(failure);
                     failure.markConfirmed();
                     throw failure;

@@ -30,7 +30,7 @@ public interface Rereader {
      * Blocks. The second attempt is immediate, so {@code read} may resolve a reference again whose object was collected.
      * Calls may nest: a failure that an inner call has confirmed passes through the outer one.
      *
-     * @param missingTimeout how long an object may be absent or refused
+     * @param missingTimeout how long an object may be absent or refused; it may be corrupt for a quarter of that
      * @param read fetches and verifies any number of objects, and holds no resource after a failure. Where absence is an
      *     ordinary result, it returns that result and does not throw
      */

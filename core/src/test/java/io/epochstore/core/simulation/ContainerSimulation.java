@@ -1,6 +1,7 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.fsck.Fsck;
@@ -125,6 +126,14 @@ final class ContainerSimulation {
         recordUnansweredRequests();
         if (recovered) {
             Futures.getCompleted(drained);
+            waitUntil(
+                    "clear all damage",
+                    () -> cluster.getContainerIds().stream()
+                            .map(containerId -> cluster.getAssignedInstance(containerId)
+                                    .container()
+                                    .getStatus()
+                                    .damage())
+                            .allMatch(Damage.NONE::equals));
             retryOnEachContainer("checkpoint", context -> context.callContainer(Container::checkpointNow));
             takeOverOnNewNode();
             readBackAndDeleteSegments();

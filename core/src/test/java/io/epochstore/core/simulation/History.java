@@ -3,6 +3,7 @@ package io.epochstore.core.simulation;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
@@ -126,6 +127,12 @@ final class History {
 
     /** An instance stopped for a reason other than fencing, or a request failed with an error that no fault explains. */
     record Failed(String description, Throwable cause) implements Event {}
+
+    /** An object whose reads failed for some time. */
+    record ObjectDamaged(String key) implements Event {}
+
+    /** An error of {@code request} that names the damaged object {@code key}. */
+    record DamageReported(String request, ErrorCode code, String key, String message) implements Event {}
 
     /** A step that did not complete although all faults had ended. */
     record Stalled(String step) implements Event {}

@@ -14,6 +14,7 @@ interface Invariant extends NamedInvariant<History> {
                 new ExactlyGarbageIsDeleted(),
                 new TakeoverIsBounded(),
                 new ContainerRecoversFromFaults(),
+                new DamageIsContained(),
                 new SegmentsAreCreatedOnce(),
                 new WritersAreRemembered(),
                 new MemoryIsReleased());

@@ -38,6 +38,7 @@ final class RandomFaults {
     private final Simulation simulation;
     private final SimulatedCluster cluster;
     private final RandomChoices choices;
+    private final ReadFaults readFaults;
     private final int requestsPerStoreFault;
     private final int requestsPerProcessFault;
     private final int maxMoveIntervalMillis;
@@ -56,12 +57,13 @@ final class RandomFaults {
         maxMoveIntervalMillis = choices.drawMagnitude(1000, 20_000);
         stepsPerClockFault = choices.drawMagnitude(30, 500);
         stepsPerOutage = choices.drawMagnitude(50, 1000);
+        readFaults = new ReadFaults(run);
     }
 
     private void injectFaults() {
         var mover = new ContainerMover(run);
         var clocks = new ClockFaults(run);
-        run.store().setFaultInjector(this::chooseFault);
+        run.store().setFaultInjector(request -> readFaults.chooseFault(request).orElseGet(() -> chooseFault(request)));
         long endMillis = simulation.getTimeMillis() + DURATION.toMillis();
         long[] nextMoveMillis = new long[cluster.getContainerIds().size()];
         while (simulation.getTimeMillis() < endMillis) {

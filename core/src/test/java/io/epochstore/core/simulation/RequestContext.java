@@ -3,6 +3,7 @@ package io.epochstore.core.simulation;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Answered;
@@ -12,6 +13,7 @@ import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.Simulation;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,8 +21,13 @@ import java.util.function.Function;
 /** One client request, as it runs in a task of the serving node. It records responses even after its client has timed out. */
 final class RequestContext {
     /** These say nothing about the container's state, so a fenced owner may return them. */
-    private static final Set<ErrorCode> STATELESS_CODES =
-            EnumSet.of(ErrorCode.NOT_OWNER, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED, ErrorCode.DATA_CORRUPTED);
+    private static final Set<ErrorCode> STATELESS_CODES = EnumSet.of(
+            ErrorCode.NOT_OWNER,
+            ErrorCode.OUTCOME_UNKNOWN,
+            ErrorCode.OVERLOADED,
+            ErrorCode.DATA_CORRUPTED,
+            ErrorCode.UNAVAILABLE,
+            ErrorCode.INTERNAL);
 
     private final String name;
     private final Simulation simulation;
@@ -53,6 +60,13 @@ final class RequestContext {
         try {
             T result = getScheduler().await(operation.apply(getContainer()));
             history.addEvent(new Answered(name, finishSpan()));
+            if (result instanceof List<?> items) {
+                for (Object item : items) {
+                    if (item instanceof Outcome.Failure<?> failure) {
+                        DamageIsContained.recordIfDamage(history, name, failure.code(), failure.message());
+                    }
+                }
+            }
             return result;
         } catch (ContainerException failure) {
             history.countIf(failure.getCode() == ErrorCode.OUTCOME_UNKNOWN, RarePath.OUTCOME_UNKNOWN);

@@ -22,6 +22,7 @@ final class RequestRouter {
             ErrorCode.APPEND_TOO_LARGE,
             ErrorCode.CHECKSUM_MISMATCH,
             ErrorCode.OFFSET_OUT_OF_RANGE,
+            ErrorCode.INTERNAL,
             ErrorCode.DATA_CORRUPTED);
 
     private final RunContext run;
@@ -70,6 +71,10 @@ final class RequestRouter {
     }
 
     void recordIfUnexpected(String name, RuntimeException failure) {
+        if (failure instanceof ContainerException error
+                && DamageIsContained.recordIfDamage(run.history(), name, error.getCode(), error.getMessage())) {
+            return;
+        }
         if (!(failure instanceof ContainerException refusal) || UNEXPECTED_CODES.contains(refusal.getCode())) {
             run.history().addEvent(new Failed(name + " at " + run.simulation().getElapsedTime(), failure));
         }
