@@ -50,8 +50,8 @@ final class RowCache<K, V> {
 
     /** Sets and pins the row of {@code key} without loading it. */
     void put(K key, @Nullable V value, long commandSerial) {
-        entries.computeIfAbsent(key, _ -> new Entry<>(this, key));
-        pin(key, commandSerial).setValue(value);
+        entries.computeIfAbsent(key, _ -> new Entry<>(this, key)).setValue(value);
+        pin(key, commandSerial);
     }
 
     boolean hasUnloaded() {
@@ -125,6 +125,7 @@ final class RowCache<K, V> {
             cache.sizeBytes -= estimateHeapBytes();
             value = newValue;
             loaded = true;
+            awaitsReload = false;
             cache.sizeBytes += estimateHeapBytes();
         }
 

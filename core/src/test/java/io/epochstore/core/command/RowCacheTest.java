@@ -1,8 +1,11 @@
 package io.epochstore.core.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -47,5 +50,19 @@ class RowCacheTest {
         RowCache.Load<String, String> load = cache.takeUnloaded();
         load.install(Maps.toMap(keys, key -> key));
         return load.getKeys();
+    }
+
+    @Test
+    void unreadableRowIsLoadedAgainByAPinButNotByAPut() {
+        var rows = new RowCache<String, String>(8, (_, _) -> 1);
+        RowCache.Entry<String, String> entry = rows.pin("pinned", 1);
+        rows.pin("put", 1);
+        var failure = new ContainerException(ErrorCode.UNAVAILABLE, "injected");
+        rows.takeUnloaded().installFailure(failure);
+        assertThatThrownBy(entry::getValue).isSameAs(failure);
+
+        rows.pin("pinned", 2);
+        rows.put("put", "value", 2);
+        assertThat(rows.takeUnloaded().getKeys()).containsExactly("pinned");
     }
 }
