@@ -79,7 +79,7 @@ final class ContainerSimulation {
                 choices.drawElement(CONTAINER_COUNTS),
                 RandomConfig.drawConfig(choices),
                 history);
-        monitor = new StoreMonitor(store.getBackingStore(), history);
+        monitor = new StoreMonitor(store.getBackingStore(), cluster.getLostObjects(), history);
         run = new RunContext(simulation, scheduler, store, cluster, history, choices);
         router = new RequestRouter(run);
     }
@@ -235,7 +235,7 @@ final class ContainerSimulation {
             history.addEvent(new NodeStopped(
                     node.process().getName(),
                     node.allocator().getLiveBufferCount(),
-                    node.runtime().getAppendBudget().getUsedBytes()));
+                    node.runtime().getAppendBudget().getUsedBytes() + node.runtime().getTakeoverUsage().usedBytes()));
         }
     }
 
@@ -279,6 +279,7 @@ final class ContainerSimulation {
     private FsckReport checkStore() {
         var copy = new InMemoryObjectStore(simulation::getTimeMillis);
         copy.getObjects().putAll(store.getBackingStore().getObjects());
+        cluster.getLostObjects().copyReportableObjects(copy);
         return new Fsck(copy, cluster.getClusterRecord(), environment, FsckOptions.FULL).run();
     }
 }

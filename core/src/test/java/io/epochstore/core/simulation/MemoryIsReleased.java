@@ -2,7 +2,7 @@ package io.epochstore.core.simulation;
 
 import io.epochstore.core.simulation.History.NodeStopped;
 
-/** A node whose containers have closed holds no buffer and none of its append budget. */
+/** A node whose containers have closed holds no buffer and none of its append or takeover budget. */
 final class MemoryIsReleased implements Invariant {
     @Override
     public void checkHistory(History history) {

@@ -63,6 +63,7 @@ final class RandomFaults {
     private void injectFaults() {
         var mover = new ContainerMover(run);
         var clocks = new ClockFaults(run);
+        var losses = new LossFaults(run);
         run.store().setFaultInjector(request -> readFaults.chooseFault(request).orElseGet(() -> chooseFault(request)));
         long endMillis = simulation.getTimeMillis() + DURATION.toMillis();
         long[] nextMoveMillis = new long[cluster.getContainerIds().size()];
@@ -84,6 +85,7 @@ final class RandomFaults {
             if (choices.drawOneIn(stepsPerClockFault)) {
                 clocks.stepRandomClock();
             }
+            losses.runStep();
             outages.removeIf(outage -> outage.endMillis() <= simulation.getTimeMillis());
             if (choices.drawOneIn(stepsPerOutage)) {
                 outages.add(drawOutage());
@@ -92,6 +94,7 @@ final class RandomFaults {
         }
         run.store().setFaultInjector(_ -> new StoreFault.None());
         clocks.endFaults();
+        losses.endFaults();
     }
 
     /** A suspended owner usually keeps its container, so that it commits when it resumes. */

@@ -1,5 +1,11 @@
 package io.epochstore.core.simulation;
 
+import io.epochstore.core.simulation.History.DamageReported;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.layout.JournalKey;
+import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.ContainerStatus;
@@ -58,6 +64,7 @@ final class SimulatedCluster {
     private final UnaryOperator<ObjectStore> storeDecorator;
     private final ContainerConfig config;
     private final History history;
+    private final LostObjects lostObjects;
     private final List<Node> nodes = new ArrayList<>();
     private final List<Instance> instances = new ArrayList<>();
     private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
@@ -78,6 +85,7 @@ final class SimulatedCluster {
         this.storeDecorator = storeDecorator;
         this.config = config;
         this.history = history;
+        lostObjects = new LostObjects(store.getBackingStore(), history);
         IntStream.range(0, NODE_COUNT).forEach(_ -> startNode());
     }
 
@@ -87,6 +95,10 @@ final class SimulatedCluster {
 
     ClusterRecord getClusterRecord() {
         return clusterRecord;
+    }
+
+    LostObjects getLostObjects() {
+        return lostObjects;
     }
 
     ContainerConfig getConfig() {
@@ -170,7 +182,10 @@ final class SimulatedCluster {
                     termination.reason() == Termination.Reason.FENCED
                             && instance.container().getStatus().epoch() == 0,
                     RarePath.CONTENDER_LOST);
-            if (termination.reason() == Termination.Reason.FAILED) {
+            if (termination.cause() instanceof CorruptObjectException damage && isUncommittedSlot(instance, damage.getKey())) {
+                // An owner that cannot tell whether its own slot committed must stop.
+                history.addEvent(new DamageReported("verify-slot", ErrorCode.DATA_CORRUPTED, damage.getKey(), damage.toString()));
+            } else if (termination.reason() == Termination.Reason.FAILED) {
                 history.addEvent(new Failed(
                         "instance on " + node.process().getName() + " at " + simulation.getElapsedTime(),
                         termination.cause()));
@@ -179,10 +194,19 @@ final class SimulatedCluster {
         return instance;
     }
 
+    private static boolean isUncommittedSlot(Instance instance, String key) {
+        TakeoverHint position = instance.container().getStatus().hint();
+        return switch (ChunkKey.parse(key).orElseThrow()) {
+            case JournalKey slot -> slot.epoch() == position.epoch() && slot.offset() >= position.journalOffset();
+            case LogKey slot -> slot.epoch() == position.epoch() && slot.offset() >= position.logOffset();
+            default -> false;
+        };
+    }
+
     void openInstance(Instance instance, TakeoverHint hint, boolean faultFree) {
         // A failure terminates the instance, and is recorded there.
         Futures.addCallback(
-                trackRequest("open", instance, instance.container().open(hint)),
+                trackRequest("open", instance, instance.container().open(lostObjects.findEvidence(instance.containerId()).orElse(hint))),
                 status -> recordTakeover(instance, status, faultFree),
                 _ -> {});
     }

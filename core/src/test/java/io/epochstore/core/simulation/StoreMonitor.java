@@ -32,13 +32,15 @@ import java.util.stream.LongStream;
  */
 final class StoreMonitor {
     private final InMemoryObjectStore objects;
+    private final LostObjects lostObjects;
     private final History history;
     private final Map<Integer, EpochRecord> latestRecords = new HashMap<>();
     private final Set<ChunkKey> permanentKeys = new HashSet<>();
     private final Set<String> storedKeys = new HashSet<>();
     private final Set<String> collectedKeys = new HashSet<>();
 
-    StoreMonitor(InMemoryObjectStore objects, History history) {
+    StoreMonitor(InMemoryObjectStore objects, LostObjects lostObjects, History history) {
+        this.lostObjects = lostObjects;
         this.objects = objects;
         this.history = history;
     }
@@ -113,7 +115,7 @@ final class StoreMonitor {
             checkFence(seal);
             SystemChunkKey next = seal.withOffset(seal.offset() + 1);
             history.countIf(
-                    isSeal(next), seal instanceof LogKey ? RarePath.LOG_SEALED_AHEAD : RarePath.JOURNAL_SEALED_AHEAD);
+                    isSeal(next) && !claim.getPermanentSeals().contains(next), seal instanceof LogKey ? RarePath.LOG_SEALED_AHEAD : RarePath.JOURNAL_SEALED_AHEAD);
             history.countIf(storedKeys.contains(next.format()) && !isSeal(next), RarePath.LOG_CHUNK_ABOVE_SEAL);
         }
         history.countIf(snapshot.inheritedLog().size() > 1, RarePath.LOG_INHERITED_FROM_SEVERAL_EPOCHS);
@@ -131,6 +133,7 @@ final class StoreMonitor {
         long firstOffset = seal instanceof JournalKey ? JournalState.FIRST_SLOT : seal.offset();
         LongStream.rangeClosed(firstOffset, seal.offset())
                 .mapToObj(seal::withOffset)
+                .filter(slot -> !lostObjects.wasLost(slot.format()))
                 .filter(slot -> slot.equals(seal) ? !isSeal(slot) : !storedKeys.contains(slot.format()))
                 .forEach(slot -> history.addEvent(new ClaimedWithoutFence(slot.format())));
     }

@@ -1,0 +1,125 @@
+package io.epochstore.core.simulation;
+
+import io.epochstore.simulator.StoreRequest;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.layout.EpochKey;
+import io.epochstore.core.layout.JournalKey;
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.simulation.SimulatedCluster.Instance;
+import io.epochstore.simulator.RandomChoices;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** In half of the runs, makes the store lose one journal object of an epoch, its last log chunk, or the whole epoch. */
+final class LossFaults {
+    private static final int STEPS_PER_RESTORE = 40;
+    private static final int DELETES_PER_LOSS = 10;
+
+    private final RunContext run;
+    private final SimulatedCluster cluster;
+    private final RandomChoices choices;
+    private final int stepsPerLoss;
+    private final Set<EpochKey> affectedEpochs = new HashSet<>();
+    private boolean enabled;
+
+    LossFaults(RunContext run) {
+        this.run = run;
+        cluster = run.cluster();
+        choices = run.choices();
+        enabled = choices.drawOneIn(2);
+        stepsPerLoss = choices.drawMagnitude(10, 100);
+        run.store().addObserver(this::observeRequest);
+    }
+
+    void runStep() {
+        List<Instance> instances = cluster.getLiveInstances();
+        if (!enabled || instances.isEmpty()) {
+            return;
+        }
+        if (choices.drawOneIn(STEPS_PER_RESTORE)) {
+            run.history().countIf(
+                    instances.stream().anyMatch(instance -> instance.container().getStatus().state() == ContainerStatus.State.DAMAGED),
+                    RarePath.TAKEOVER_STOPPED_BY_DAMAGE);
+            cluster.getLostObjects().restoreBlockingObjects();
+        }
+        if (choices.drawOneIn(stepsPerLoss)) {
+            Instance owner = choices.drawElement(instances);
+            loseOncePerEpoch(owner, position -> (choices.drawOneIn(2) && tryLoseTail(owner, position))
+                    || tryLoseJournalSlot(owner, position, choices.random().nextInt(-3, 2)));
+        }
+    }
+
+    /** From now on, a lost record is restored as soon as a delayed PUT proves its loss. */
+    void endFaults() {
+        enabled = false;
+        cluster.getLostObjects().restoreBlockingObjects();
+        run.store().addObserver(request -> {
+            if (request.operation() == StoreRequest.Operation.CREATE && request.key().contains("/journal/")) {
+                cluster.getLostObjects().restoreBlockingObjects();
+            }
+        });
+    }
+
+    /** The loss of the last record matters most directly after a collection. */
+    private void observeRequest(StoreRequest request) {
+        if (enabled && request.operation() == StoreRequest.Operation.DELETE && choices.drawOneIn(DELETES_PER_LOSS)) {
+            Instance owner = cluster.getAssignedInstance(ChunkKey.parse(request.key()).orElseThrow().containerId());
+            loseOncePerEpoch(owner, position -> tryLoseJournalSlot(owner, position, -1));
+        }
+    }
+
+    private void loseOncePerEpoch(Instance owner, Predicate<TakeoverHint> tryLose) {
+        TakeoverHint position = owner.container().getStatus().hint();
+        var epoch = new EpochKey(owner.containerId(), position.epoch());
+        if (owner.isAlive() && position.isEvidence()
+                && !affectedEpochs.contains(epoch)
+                && tryLose.test(position)) {
+            affectedEpochs.add(epoch);
+        }
+    }
+
+    /** Loses one of the owner's last records or, if it is fenced, one of its seals. */
+    private boolean tryLoseJournalSlot(Instance owner, TakeoverHint position, int distance) {
+        long offset = Math.max(0, position.journalOffset() + distance);
+        var key = new JournalKey(owner.containerId(), position.epoch(), offset);
+        if (findStoredKeys(key.format()::equals).isEmpty()) {
+            return false;
+        }
+        cluster.getLostObjects().loseJournalSlot(key);
+        if (offset < position.journalOffset() && choices.drawOneIn(2)) {
+            cluster.restartNode(owner.node());
+        }
+        return true;
+    }
+
+    /** A contender that has already started would lack the evidence, so there must be none. */
+    private boolean tryLoseTail(Instance owner, TakeoverHint position) {
+        int containerId = owner.containerId();
+        if (position.epoch() != cluster.getLatestEpoch(containerId)
+                || cluster.getLostObjects().findEvidence(containerId).isPresent()
+                || cluster.getLiveInstances().stream().anyMatch(other -> other.containerId() == containerId && !other.equals(owner))) {
+            return false;
+        }
+        boolean wholeEpoch = position.logOffset() == 0 || choices.drawOneIn(3);
+        List<String> keys = wholeEpoch
+                ? findStoredKeys(key -> ChunkKey.parse(key)
+                        .filter(chunk -> chunk.containerId() == containerId && chunk.epoch() == position.epoch())
+                        .isPresent())
+                : findStoredKeys(new LogKey(containerId, position.epoch(), position.logOffset() - 1).format()::equals);
+        if (keys.isEmpty()) {
+            return false;
+        }
+        run.history().getRarePaths().add(wholeEpoch ? RarePath.LATEST_EPOCH_LOST : RarePath.LAST_LOG_CHUNK_LOST);
+        cluster.restartNode(owner.node());
+        cluster.getLostObjects().loseTail(containerId, position, keys);
+        return true;
+    }
+
+    private List<String> findStoredKeys(Predicate<String> filter) {
+        return run.store().getBackingStore().getObjects().keySet().stream().filter(filter).toList();
+    }
+}

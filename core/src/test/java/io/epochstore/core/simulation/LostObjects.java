@@ -1,0 +1,104 @@
+package io.epochstore.core.simulation;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.journal.JournalRecord;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.JournalKey;
+import io.epochstore.core.layout.Slot;
+import io.epochstore.core.simulation.History.ObjectDamaged;
+import io.epochstore.core.takeover.EpochRecord;
+import io.epochstore.objectstore.InMemoryObjectStore;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The objects that the store has lost, with the copies from which an operator restores those that stop a container. */
+final class LostObjects {
+    private final InMemoryObjectStore store;
+    private final History history;
+    private final Set<String> lostKeys = new HashSet<>();
+    private final Map<JournalKey, byte[]> records = new LinkedHashMap<>();
+    private final Map<JournalKey, byte[]> seals = new LinkedHashMap<>();
+    private final Map<Integer, LostTail> tailsByContainer = new TreeMap<>();
+
+    /** The newest objects of a container, whose loss only {@code evidence} shows. */
+    private record LostTail(TakeoverHint evidence, Map<String, byte[]> objects) {}
+
+    LostObjects(InMemoryObjectStore store, History history) {
+        this.store = store;
+        this.history = history;
+    }
+
+    void loseJournalSlot(JournalKey key) {
+        boolean seal = JournalRecord.readSlot(openStore(store, key), key) instanceof Slot.Sealed;
+        history.getRarePaths().add(seal ? RarePath.JOURNAL_SEAL_LOST : RarePath.JOURNAL_RECORD_LOST);
+        (seal ? seals : records).put(key, removeObject(key.format()));
+    }
+
+    void loseTail(int containerId, TakeoverHint evidence, List<String> keys) {
+        Map<String, byte[]> objects = new HashMap<>();
+        keys.forEach(key -> objects.put(key, removeObject(key)));
+        tailsByContainer.put(containerId, new LostTail(evidence, objects));
+    }
+
+    boolean wasLost(String key) {
+        return lostKeys.contains(key);
+    }
+
+    /** Returns the hint that every takeover of the container gets while its newest objects are lost. */
+    Optional<TakeoverHint> findEvidence(int containerId) {
+        return Optional.ofNullable(tailsByContainer.get(containerId)).map(LostTail::evidence);
+    }
+
+    /** Restores the objects that stop a takeover. A seal, and a last journal record, stay lost. */
+    void restoreBlockingObjects() {
+        records.keySet().removeAll(copyBlockingObjects(store));
+        tailsByContainer.clear();
+    }
+
+    /** Adds to {@code copy} the objects whose loss fsck rightly reports, so that it finds only further damage. */
+    void copyReportableObjects(InMemoryObjectStore copy) {
+        var _ = copyBlockingObjects(copy);
+        seals.forEach((key, content) -> EpochRecord.read(openStore(copy, key), key.epoch() + 1)
+                .filter(successor -> successor.getPermanentSeals().contains(key))
+                .ifPresent(_ -> copy.getObjects().put(key.format(), content)));
+    }
+
+    /** Returns the keys of the copied journal records. */
+    private Set<JournalKey> copyBlockingObjects(InMemoryObjectStore target) {
+        tailsByContainer.values().forEach(tail -> target.getObjects().putAll(tail.objects()));
+        Set<JournalKey> copiedKeys = new HashSet<>();
+        records.forEach((key, content) -> {
+            if (isProvenByNextSlot(key) && !openStore(target, key).isSuperseded(key.epoch())) {
+                target.getObjects().put(key.format(), content);
+                copiedKeys.add(key);
+            }
+        });
+        return copiedKeys;
+    }
+
+    private boolean isProvenByNextSlot(JournalKey key) {
+        var nextKey = new JournalKey(key.containerId(), key.epoch(), key.offset() + 1);
+        return switch (JournalRecord.readSlot(openStore(store, key), nextKey)) {
+            case Slot.Absent<JournalRecord> _ -> false;
+            case Slot.Sealed<JournalRecord> seal -> seal.committedOffset() > 0;
+            case Slot.Written<JournalRecord> _ -> true;
+        };
+    }
+
+    private byte[] removeObject(String key) {
+        lostKeys.add(key);
+        history.addEvent(new ObjectDamaged(key));
+        return Objects.requireNonNull(store.getObjects().remove(key));
+    }
+
+    private static ContainerStore openStore(InMemoryObjectStore objects, JournalKey key) {
+        return new ContainerStore(objects, SimulatedCluster.CLUSTER_ID, key.containerId());
+    }
+}
