@@ -29,6 +29,12 @@ The last was chosen. It adds no round trip to a takeover.
   record that recovery does not need. An absent record now matters only if no later one exists; another attempt id always matters.
 - The search for the latest epoch stopped below a lost old record. It now continues above it.
 
+## Wrong guesses
+
+- To pass a corrupt slot that recovery does not need, the search first treated it as neither content nor a bound. It then probed that slot for
+  ever. The simulation found the loop; the slot now bounds the search, which continues if content lies above it.
+- Losses at random times did not expose a collector that acts on the last record in 177 seeds. With a loss directly after some deletions, seed 28 did.
+
 ## Left open
 
 A lost epoch record can still be created again by a paused contender. Closing that needs the attempt id in journal slot 1, committed before the

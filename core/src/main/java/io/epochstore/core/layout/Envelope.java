@@ -23,7 +23,7 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
         return encode(key.kind(), clusterId, key.format(), body);
     }
 
-    /** Returns the seal for a log or journal slot. All contenders produce the same bytes. */
+    /** Returns a seal for a log or journal slot that states nothing about earlier slots. */
     public static byte[] encodeSeal(UUID clusterId, SystemChunkKey key) {
         return encode(
                 ObjectKind.SEAL,
@@ -33,10 +33,10 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
     }
 
     /**
-     * Returns the seal with which an owner ends its own log or journal. It states that every earlier slot is committed,
-     * so that a successor detects the loss of the last one.
+     * Returns a seal for the slot directly after the content of a log or journal. It states that every earlier slot is
+     * committed, so that a contender detects the loss of the last one.
      */
-    public static byte[] encodeOwnerSeal(UUID clusterId, SystemChunkKey key) {
+    public static byte[] encodeEndSeal(UUID clusterId, SystemChunkKey key) {
         return encode(
                 ObjectKind.SEAL,
                 clusterId,

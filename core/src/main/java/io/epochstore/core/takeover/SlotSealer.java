@@ -63,7 +63,7 @@ final class SlotSealer {
         SystemChunkKey key = sequence.getKey(offset);
         // If this contender stops before its claim, an end seal lets the next one detect the loss of the last slot.
         byte[] seal = followsContent && sequence.needsLastSlot()
-                ? Envelope.encodeOwnerSeal(store.clusterId(), key)
+                ? Envelope.encodeEndSeal(store.clusterId(), key)
                 : Envelope.encodeSeal(store.clusterId(), key);
         if (store.createObject(key, seal) == CreateResult.CREATED) {
             return new SlotRead.Verified<>(new Slot.Sealed<>(0));

@@ -82,9 +82,9 @@ public final class Takeover {
         var logEnd = new LogKey(store.containerId(), position.epoch(), position.logOffset());
         SystemChunkKey secondJournalSeal = journalEnd.withOffset(journalEnd.offset() + 1);
         List<Map.Entry<SystemChunkKey, byte[]>> seals = List.of(
-                Map.entry(journalEnd, Envelope.encodeOwnerSeal(store.clusterId(), journalEnd)),
+                Map.entry(journalEnd, Envelope.encodeEndSeal(store.clusterId(), journalEnd)),
                 Map.entry(secondJournalSeal, Envelope.encodeSeal(store.clusterId(), secondJournalSeal)),
-                Map.entry(logEnd, Envelope.encodeOwnerSeal(store.clusterId(), logEnd)));
+                Map.entry(logEnd, Envelope.encodeEndSeal(store.clusterId(), logEnd)));
         Parallel.forEach(
                 scheduler,
                 "self-seal",

@@ -235,7 +235,8 @@ final class ContainerSimulation {
             history.addEvent(new NodeStopped(
                     node.process().getName(),
                     node.allocator().getLiveBufferCount(),
-                    node.runtime().getAppendBudget().getUsedBytes() + node.runtime().getTakeoverUsage().usedBytes()));
+                    node.runtime().getAppendBudget().getUsedBytes()
+                            + node.runtime().getTakeoverUsage().usedBytes()));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.simulator.StoreRequest;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.layout.ChunkKey;
@@ -9,6 +8,7 @@ import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import io.epochstore.simulator.RandomChoices;
+import io.epochstore.simulator.StoreRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,15 +41,21 @@ final class LossFaults {
             return;
         }
         if (choices.drawOneIn(STEPS_PER_RESTORE)) {
-            run.history().countIf(
-                    instances.stream().anyMatch(instance -> instance.container().getStatus().state() == ContainerStatus.State.DAMAGED),
-                    RarePath.TAKEOVER_STOPPED_BY_DAMAGE);
+            run.history()
+                    .countIf(
+                            instances.stream()
+                                    .anyMatch(instance ->
+                                            instance.container().getStatus().state() == ContainerStatus.State.DAMAGED),
+                            RarePath.TAKEOVER_STOPPED_BY_DAMAGE);
             cluster.getLostObjects().restoreBlockingObjects();
         }
         if (choices.drawOneIn(stepsPerLoss)) {
             Instance owner = choices.drawElement(instances);
-            loseOncePerEpoch(owner, position -> (choices.drawOneIn(2) && tryLoseTail(owner, position))
-                    || tryLoseJournalSlot(owner, position, choices.random().nextInt(-3, 2)));
+            loseOncePerEpoch(
+                    owner,
+                    position -> (choices.drawOneIn(2) && tryLoseTail(owner, position))
+                            || tryLoseJournalSlot(
+                                    owner, position, choices.random().nextInt(-3, 2)));
         }
     }
 
@@ -58,7 +64,8 @@ final class LossFaults {
         enabled = false;
         cluster.getLostObjects().restoreBlockingObjects();
         run.store().addObserver(request -> {
-            if (request.operation() == StoreRequest.Operation.CREATE && request.key().contains("/journal/")) {
+            if (request.operation() == StoreRequest.Operation.CREATE
+                    && request.key().contains("/journal/")) {
                 cluster.getLostObjects().restoreBlockingObjects();
             }
         });
@@ -67,7 +74,8 @@ final class LossFaults {
     /** The loss of the last record matters most directly after a collection. */
     private void observeRequest(StoreRequest request) {
         if (enabled && request.operation() == StoreRequest.Operation.DELETE && choices.drawOneIn(DELETES_PER_LOSS)) {
-            Instance owner = cluster.getAssignedInstance(ChunkKey.parse(request.key()).orElseThrow().containerId());
+            Instance owner = cluster.getAssignedInstance(
+                    ChunkKey.parse(request.key()).orElseThrow().containerId());
             loseOncePerEpoch(owner, position -> tryLoseJournalSlot(owner, position, -1));
         }
     }
@@ -75,9 +83,7 @@ final class LossFaults {
     private void loseOncePerEpoch(Instance owner, Predicate<TakeoverHint> tryLose) {
         TakeoverHint position = owner.container().getStatus().hint();
         var epoch = new EpochKey(owner.containerId(), position.epoch());
-        if (owner.isAlive() && position.isEvidence()
-                && !affectedEpochs.contains(epoch)
-                && tryLose.test(position)) {
+        if (owner.isAlive() && position.isEvidence() && !affectedEpochs.contains(epoch) && tryLose.test(position)) {
             affectedEpochs.add(epoch);
         }
     }
@@ -101,7 +107,8 @@ final class LossFaults {
         int containerId = owner.containerId();
         if (position.epoch() != cluster.getLatestEpoch(containerId)
                 || cluster.getLostObjects().findEvidence(containerId).isPresent()
-                || cluster.getLiveInstances().stream().anyMatch(other -> other.containerId() == containerId && !other.equals(owner))) {
+                || cluster.getLiveInstances().stream()
+                        .anyMatch(other -> other.containerId() == containerId && !other.equals(owner))) {
             return false;
         }
         boolean wholeEpoch = position.logOffset() == 0 || choices.drawOneIn(3);
@@ -120,6 +127,8 @@ final class LossFaults {
     }
 
     private List<String> findStoredKeys(Predicate<String> filter) {
-        return run.store().getBackingStore().getObjects().keySet().stream().filter(filter).toList();
+        return run.store().getBackingStore().getObjects().keySet().stream()
+                .filter(filter)
+                .toList();
     }
 }

@@ -29,7 +29,8 @@ final class RandomConfig {
                         choices.drawMagnitude(1000, 500_000),
                         choices.drawMagnitude(10_000, 4_000_000),
                         choices.drawMagnitude(100, 100_000),
-                        choices.drawMagnitude(10_000, 10_000_000), choices.drawMagnitude(300_000, 64_000_000)),
+                        choices.drawMagnitude(10_000, 10_000_000),
+                        choices.drawMagnitude(300_000, 64_000_000)),
                 new CommitSettings(
                         new CommitPolicy(
                                 Duration.ofMillis(1), choices.drawDuration(1, 200), Duration.ofMillis(200), 10_000, 50),

@@ -1,21 +1,21 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.simulation.History.DamageReported;
-import io.epochstore.core.api.ErrorCode;
-import io.epochstore.core.layout.LogKey;
-import io.epochstore.core.layout.JournalKey;
-import io.epochstore.core.layout.ChunkKey;
-import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
+import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.EpochKey;
 import io.epochstore.core.layout.Format;
+import io.epochstore.core.layout.JournalKey;
+import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.simulation.History.DamageReported;
 import io.epochstore.core.simulation.History.Failed;
 import io.epochstore.core.simulation.History.TakeoverCompleted;
 import io.epochstore.objectstore.ObjectStore;
@@ -182,9 +182,11 @@ final class SimulatedCluster {
                     termination.reason() == Termination.Reason.FENCED
                             && instance.container().getStatus().epoch() == 0,
                     RarePath.CONTENDER_LOST);
-            if (termination.cause() instanceof CorruptObjectException damage && isUncommittedSlot(instance, damage.getKey())) {
+            if (termination.cause() instanceof CorruptObjectException damage
+                    && isUncommittedSlot(instance, damage.getKey())) {
                 // An owner that cannot tell whether its own slot committed must stop.
-                history.addEvent(new DamageReported("verify-slot", ErrorCode.DATA_CORRUPTED, damage.getKey(), damage.toString()));
+                history.addEvent(new DamageReported(
+                        "verify-slot", ErrorCode.DATA_CORRUPTED, damage.getKey(), damage.toString()));
             } else if (termination.reason() == Termination.Reason.FAILED) {
                 history.addEvent(new Failed(
                         "instance on " + node.process().getName() + " at " + simulation.getElapsedTime(),
@@ -206,7 +208,13 @@ final class SimulatedCluster {
     void openInstance(Instance instance, TakeoverHint hint, boolean faultFree) {
         // A failure terminates the instance, and is recorded there.
         Futures.addCallback(
-                trackRequest("open", instance, instance.container().open(lostObjects.findEvidence(instance.containerId()).orElse(hint))),
+                trackRequest(
+                        "open",
+                        instance,
+                        instance.container()
+                                .open(lostObjects
+                                        .findEvidence(instance.containerId())
+                                        .orElse(hint))),
                 status -> recordTakeover(instance, status, faultFree),
                 _ -> {});
     }

@@ -115,7 +115,8 @@ final class StoreMonitor {
             checkFence(seal);
             SystemChunkKey next = seal.withOffset(seal.offset() + 1);
             history.countIf(
-                    isSeal(next) && !claim.getPermanentSeals().contains(next), seal instanceof LogKey ? RarePath.LOG_SEALED_AHEAD : RarePath.JOURNAL_SEALED_AHEAD);
+                    isSeal(next) && !claim.getPermanentSeals().contains(next),
+                    seal instanceof LogKey ? RarePath.LOG_SEALED_AHEAD : RarePath.JOURNAL_SEALED_AHEAD);
             history.countIf(storedKeys.contains(next.format()) && !isSeal(next), RarePath.LOG_CHUNK_ABOVE_SEAL);
         }
         history.countIf(snapshot.inheritedLog().size() > 1, RarePath.LOG_INHERITED_FROM_SEVERAL_EPOCHS);
