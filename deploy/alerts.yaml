@@ -93,6 +93,22 @@ groups:
           summary: "{{ $labels.instance }} found a corrupt or missing object"
           runbook: docs/runbook.md#corrupt-object
 
+      - alert: EpochstoreContainerDamaged
+        expr: epochstore_damaged_containers > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} containers of {{ $labels.instance }} have damaged metadata"
+          runbook: docs/runbook.md#corrupt-object
+
+      - alert: EpochstoreObjectDamaged
+        expr: epochstore_damaged_objects > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read {{ $value }} objects"
+          runbook: docs/runbook.md#corrupt-object
+
       - alert: EpochstoreContainerOpenFailing
         expr: epochstore_failed_containers > 0
         for: 1m

@@ -25,10 +25,16 @@ public record ClusterStatus(GetClusterStatusResponse topology, Map<String, NodeR
                 .findFirst();
     }
 
-    /** Returns the number of containers whose owner responded and serves them. */
+    /** Returns whether the owner of {@code route} reports that the container's metadata is damaged. */
+    public boolean isDamaged(Route route) {
+        return nodeReports.getOrDefault(route.getNodeId(), NodeReport.getDefaultInstance()).getDamageList().stream()
+                .anyMatch(damage -> damage.getContainerId() == route.getContainerId() && damage.getContainerDamaged());
+    }
+
+    /** Returns the number of containers whose owner responded and serves them, and that are not damaged. */
     public int getServingContainerCount() {
         return (int) topology.getRoutesList().stream()
-                .filter(route -> findContainerReport(route).isPresent())
+                .filter(route -> findContainerReport(route).isPresent() && !isDamaged(route))
                 .count();
     }
 }

@@ -30,6 +30,11 @@ class CorruptContainerTest {
                     .cause()
                     .hasMessageContaining(key)
                     .hasFieldOrPropertyWithValue("reason", ErrorReason.DATA_CORRUPTED);
+            assertThat(client.getAdmin()
+                            .getClusterStatus()
+                            .join()
+                            .isDamaged(cluster.getTopology().getRoutes(0)))
+                    .isTrue();
             assertThat(IntStream.range(1, TestCluster.CONTAINER_COUNT).mapToLong(cluster::createSegment))
                     .doesNotHaveDuplicates();
 

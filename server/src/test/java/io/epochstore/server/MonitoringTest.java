@@ -2,6 +2,7 @@ package io.epochstore.server;
 
 import static io.epochstore.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.client.SegmentWriter;
@@ -83,6 +84,33 @@ class MonitoringTest {
             assertThat(sendRequest(cluster, "GET", "/metrics").body()).doesNotContain("container_id");
             assertThat(sendRequest(cluster, "GET", "/").body())
                     .contains("6 of 6 containers serving", ">draining<", ">handoff<");
+        }
+    }
+
+    @Test
+    void reportsADamagedRangeUntilItsObjectIsRestored() throws IOException {
+        try (var cluster = new TestCluster(directory, 1)) {
+            long segmentId = cluster.createSegment(0);
+            cluster.getClient()
+                    .openWriter(segmentId)
+                    .join()
+                    .append(ByteString.copyFromUtf8("12345"))
+                    .join();
+            cluster.getClient().getAdmin().compactContainer(0).join();
+            String key = cluster.getStore().getObjects().keySet().stream()
+                    .filter(stored -> stored.contains("/segment/"))
+                    .findFirst()
+                    .orElseThrow();
+            cluster.getCorruptKeys().add(key);
+
+            assertThatThrownBy(cluster.getClient().read(segmentId, 0, 5)::join).hasMessageContainingAll(key, "[0, 5)");
+            assertThat(readSample(cluster, "epochstore_damaged_containers")).isZero();
+            assertThat(readSample(cluster, "epochstore_damaged_objects")).isEqualTo(1);
+            assertThat(readSample(cluster, "epochstore_damaged_ranges")).isEqualTo(1);
+            assertThat(sendRequest(cluster, "GET", "/").body()).contains("Unreadable ranges", ">" + key + "<");
+
+            cluster.getCorruptKeys().clear();
+            waitUntil("the damage is cleared", () -> readSample(cluster, "epochstore_damaged_objects") == 0);
         }
     }
 

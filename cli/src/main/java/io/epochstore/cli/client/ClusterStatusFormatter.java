@@ -5,12 +5,14 @@ import static io.epochstore.cli.client.TextTable.formatTable;
 
 import io.epochstore.client.ClusterStatus;
 import io.epochstore.protocol.v1.ContainerReport;
+import io.epochstore.protocol.v1.DamageReport;
 import io.epochstore.protocol.v1.GetClusterStatusResponse;
 import io.epochstore.protocol.v1.NodeDescription;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.TakeoverReport;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -24,25 +26,54 @@ final class ClusterStatusFormatter {
 
     static String formatStatus(ClusterStatus status) {
         GetClusterStatusResponse topology = status.topology();
-        String summary = "Cluster %s: %s nodes, %s of %s containers serving%s"
+        int damagedObjectCount =
+                streamDamage(status).mapToInt(DamageReport::getObjectCount).sum();
+        String summary = "Cluster %s: %s nodes, %s of %s containers serving%s%s"
                 .formatted(
                         topology.getClusterId(),
                         topology.getNodesCount(),
                         status.getServingContainerCount(),
                         topology.getContainerCount(),
+                        damagedObjectCount == 0 ? "" : ", %s damaged objects".formatted(damagedObjectCount),
                         topology.getRetentionPaused() ? ", retention paused" : "");
         return String.join(
-                "\n\n",
-                topology.getStoreConflict().isEmpty()
-                        ? summary
-                        : summary + "\nStore conflict: " + topology.getStoreConflict(),
-                formatTable(
-                        "NODE ADDRESS STATE CONTAINERS MB/S MEMORY_MB",
-                        topology.getNodesList().stream().map(node -> createNodeRow(status, node))),
-                formatTable(
-                        "CONTAINER NODE EPOCH STATE MB/S LOG_CHUNKS PACKS GARBAGE_CHUNKS",
-                        topology.getRoutesList().stream().map(route -> createContainerRow(status, route))),
-                formatTable("TAKEOVER CONTAINER EPOCH NODE PLANNED MILLIS REQUESTS LISTS", createTakeoverRows(status)));
+                        "\n\n",
+                        topology.getStoreConflict().isEmpty()
+                                ? summary
+                                : summary + "\nStore conflict: " + topology.getStoreConflict(),
+                        formatTable(
+                                "NODE ADDRESS STATE CONTAINERS MB/S MEMORY_MB",
+                                topology.getNodesList().stream().map(node -> createNodeRow(status, node))),
+                        formatTable(
+                                "CONTAINER NODE EPOCH STATE MB/S LOG_CHUNKS PACKS GARBAGE_CHUNKS",
+                                topology.getRoutesList().stream().map(route -> createContainerRow(status, route))),
+                        formatTable(
+                                "TAKEOVER CONTAINER EPOCH NODE PLANNED MILLIS REQUESTS LISTS",
+                                createTakeoverRows(status)))
+                + formatDamage(status);
+    }
+
+    private static String formatDamage(ClusterStatus status) {
+        List<List<Object>> objects = new ArrayList<>();
+        List<List<Object>> ranges = new ArrayList<>();
+        streamDamage(status).forEach(report -> {
+            report.getObjectsList()
+                    .forEach(object ->
+                            objects.add(List.of(object.getKey(), report.getContainerId(), object.getCause())));
+            report.getRangesList()
+                    .forEach(range -> ranges.add(List.of(
+                            range.getSegmentId(), range.getStartOffset(), range.getEndOffset(), range.getKey())));
+        });
+        return (objects.isEmpty() ? "" : "\n\n" + formatTable("DAMAGED_OBJECT CONTAINER CAUSE", objects.stream()))
+                + (ranges.isEmpty()
+                        ? ""
+                        : "\n\n" + formatTable("DAMAGED_SEGMENT START_OFFSET END_OFFSET OBJECT", ranges.stream()));
+    }
+
+    private static Stream<DamageReport> streamDamage(ClusterStatus status) {
+        return status.nodeReports().values().stream()
+                .flatMap(node -> node.getDamageList().stream())
+                .sorted(Comparator.comparingInt(DamageReport::getContainerId));
     }
 
     private static List<Object> createNodeRow(ClusterStatus status, NodeDescription node) {
@@ -67,13 +98,18 @@ final class ClusterStatusFormatter {
     private static List<Object> createContainerRow(ClusterStatus status, Route route) {
         ContainerReport report = status.findContainerReport(route).orElse(null);
         if (report == null) {
-            return List.of(route.getContainerId(), route.getNodeId(), route.getEpoch(), "unavailable");
+            return List.of(
+                    route.getContainerId(),
+                    route.getNodeId(),
+                    route.getEpoch(),
+                    status.isDamaged(route) ? "DAMAGED" : "unavailable");
         }
+        String state = status.isDamaged(route) ? "DAMAGED" : "serving";
         return List.of(
                 route.getContainerId(),
                 route.getNodeId(),
                 report.getEpoch(),
-                report.getRetentionPaused() ? "serving,retention-paused" : "serving",
+                state + (report.getRetentionPaused() ? ",retention-paused" : ""),
                 formatMegabytes(report.getAppendBytesPerSecond()),
                 report.getLiveLogChunkCount(),
                 report.getPackChunkCount(),

@@ -36,8 +36,8 @@ public final class DamageRegistry {
 
     private static final int MAX_RANGES = 1024;
 
-    /** {@code DATA_CORRUPTED} ends a writer, so mutations get it only for damage that outlasts a store's restart. */
-    private static final Duration RETRYABLE_DURATION = Duration.ofMinutes(2);
+    /** {@code DATA_CORRUPTED} ends a writer, so mutations get it only for damage that outlasts a store's restart. It still arrives before the default timeout of a client. */
+    private static final Duration RETRYABLE_DURATION = Duration.ofSeconds(90);
 
     private final int containerId;
     private final Clock clock;

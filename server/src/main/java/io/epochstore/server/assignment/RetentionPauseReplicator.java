@@ -3,6 +3,8 @@ package io.epochstore.server.assignment;
 import static io.epochstore.server.assignment.VersionMismatchException.checkVersion;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.Rereader;
 import io.epochstore.core.layout.RetentionPause;
 import io.epochstore.core.layout.RetentionPauseRecords;
 import io.epochstore.objectstore.ObjectStore;
@@ -34,6 +36,7 @@ public final class RetentionPauseReplicator implements AutoCloseable {
     private final Coordinator coordinator;
     private final TaskScope tasks;
     private final RetentionPauseRecords records;
+    private final Rereader rereader;
     private final CoalescingTask replicationTask;
 
     /** Confined to the coordinator's thread. */
@@ -44,6 +47,7 @@ public final class RetentionPauseReplicator implements AutoCloseable {
             Coordinator coordinator, ObjectStore store, UUID clusterId, Environment environment) {
         this.coordinator = coordinator;
         this.tasks = new TaskScope(environment.scheduler());
+        this.rereader = Rereader.withBackoff(environment.withScheduler(tasks));
         this.records = new RetentionPauseRecords(
                 new RetryingObjectStore(store, environment.withScheduler(tasks), RetryPolicy.BOUNDED), clusterId);
         this.replicationTask = new CoalescingTask(
@@ -61,7 +65,7 @@ public final class RetentionPauseReplicator implements AutoCloseable {
 
     /** Returns the setting in the store, or throws if it is unreadable. Blocks. */
     public RetentionPause readStoredSetting() {
-        return records.readLatest();
+        return rereader.rereadOnFailure(records::readLatest);
     }
 
     /**
@@ -81,7 +85,7 @@ public final class RetentionPauseReplicator implements AutoCloseable {
                 assignment.setRetentionPaused(paused).setRetentionPausedUpdateCount(version);
             });
             replicateSetting();
-        } catch (ObjectStoreException | CancellationException failure) {
+        } catch (ObjectStoreException | CorruptObjectException | CancellationException failure) {
             throw new CoordinationException(
                     "the retention pause could not be stored: " + failure.getMessage(), failure);
         }
@@ -105,7 +109,7 @@ public final class RetentionPauseReplicator implements AutoCloseable {
             if (coordinator.isConnected()) {
                 return;
             }
-        } catch (ObjectStoreException | CoordinationException failure) {
+        } catch (ObjectStoreException | CorruptObjectException | CoordinationException failure) {
             LOG.warn("Replication of the retention pause failed: {}", failure.getMessage());
         }
         tasks.sleep(RETRY_DELAY);
@@ -114,7 +118,7 @@ public final class RetentionPauseReplicator implements AutoCloseable {
 
     /** Replaces the older copy with the newer one. */
     private void replicateSetting() {
-        RetentionPause stored = records.readLatest();
+        RetentionPause stored = readStoredSetting();
         RetentionPause assigned = coordinator.getView().getRetentionPause();
         if (assigned.supersedes(stored)) {
             records.writeIfNewer(assigned);

@@ -4,6 +4,7 @@ import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Queues;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.protocol.v1.DamageReport;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.TakeoverReport;
 import io.epochstore.protocol.v1.peer.Assignment;
@@ -154,6 +155,13 @@ public final class ContainerHost implements AutoCloseable {
                         .getServingStatus()
                         .map(status -> new ServingContainer(status, instance.sampleAppendRate(status)))
                         .stream())
+                .toList();
+    }
+
+    /** Returns a report for each container that has found damage. */
+    public List<DamageReport> getDamageReports() {
+        return supervisors.stream()
+                .flatMap(supervisor -> supervisor.getStatus().flatMap(DamageReports::createReport).stream())
                 .toList();
     }
 

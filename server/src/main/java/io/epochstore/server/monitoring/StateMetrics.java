@@ -2,6 +2,7 @@ package io.epochstore.server.monitoring;
 
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.GcStatus;
+import io.epochstore.protocol.v1.DamageReport;
 import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.host.ContainerHost.ServingContainer;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /** The metrics that a scrape computes from the node's state. They cost nothing between scrapes. Not thread-safe. */
 final class StateMetrics {
@@ -50,6 +52,13 @@ final class StateMetrics {
         addNodeGauge("cluster.containers", "The container count of the cluster", node.host()::getContainerCount);
         addNodeGauge("serving.containers", "Containers that the node serves", () -> containers.size());
         addNodeGauge("failed.containers", "Containers that the node fails to open", node.host()::countFailedContainers);
+        addDamageGauge(
+                "damaged.containers",
+                "Containers whose metadata is damaged",
+                report -> toNumber(report.getContainerDamaged()));
+        addDamageGauge(
+                "damaged.objects", "Objects that are corrupt, missing or unreadable", DamageReport::getObjectCount);
+        addDamageGauge("damaged.ranges", "Byte ranges of segments that are unreadable", DamageReport::getRangeCount);
         addNodeGauge(
                 "append.memory.used.bytes", "Memory of appends that await a checkpoint", appendBudget::getUsedBytes);
         addNodeGauge("append.memory.limit.bytes", "The setting append-memory", appendBudget::getCapacityBytes);
@@ -94,6 +103,13 @@ final class StateMetrics {
 
     private void addNodeGauge(String name, String description, Supplier<Number> value) {
         Gauge.builder("epochstore." + name, value).description(description).register(registry);
+    }
+
+    private void addDamageGauge(String name, String description, ToIntFunction<DamageReport> getCount) {
+        addNodeGauge(
+                name,
+                description,
+                () -> node.host().getDamageReports().stream().mapToInt(getCount).sum());
     }
 
     private static int toNumber(boolean value) {

@@ -3,6 +3,7 @@ package io.epochstore.server.monitoring;
 import static io.epochstore.server.monitoring.HtmlTable.renderElement;
 
 import io.epochstore.protocol.v1.ContainerReport;
+import io.epochstore.protocol.v1.DamageReport;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.TakeoverReport;
 import io.epochstore.protocol.v1.peer.Member;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -64,12 +66,19 @@ final class StatusPage {
                         Function.identity(),
                         BinaryOperator.maxBy(Comparator.comparingLong(
                                 container -> container.report().getEpoch()))));
+        Set<Integer> damagedIds = flattenReports(snapshot, NodeReport::getDamageList)
+                .map(Reported::report)
+                .filter(DamageReport::getContainerDamaged)
+                .map(DamageReport::getContainerId)
+                .collect(Collectors.toSet());
+        containers.keySet().removeAll(damagedIds);
         return DOCUMENT_HEAD
                 + renderSummary(
                         snapshot,
                         containers.values().stream().map(Reported::report).toList())
+                + renderDamage(snapshot)
                 + renderNodes(snapshot)
-                + renderContainers(snapshot.view(), containers)
+                + renderContainers(snapshot.view(), containers, damagedIds)
                 + renderTakeovers(snapshot);
     }
 
@@ -96,6 +105,28 @@ final class StatusPage {
             html.append(renderElement("p", "unhealthy", "Retention is paused by " + cause));
         }
         return html.toString();
+    }
+
+    private static String renderDamage(ClusterSnapshot snapshot) {
+        List<DamageReport> reports = flattenReports(snapshot, NodeReport::getDamageList)
+                .map(Reported::report)
+                .toList();
+        var objects = new HtmlTable("Damaged objects", 2, "Container", "Cause");
+        var ranges = new HtmlTable("Unreadable ranges", 1, "Object", "Segment", "Start offset", "End offset");
+        for (DamageReport report : reports) {
+            report.getObjectsList()
+                    .forEach(object -> objects.addRow(false, List.of(report.getContainerId(), object.getCause())));
+            report.getRangesList()
+                    .forEach(range -> ranges.addRow(
+                            false,
+                            List.of(
+                                    range.getKey(),
+                                    range.getSegmentId(),
+                                    range.getStartOffset(),
+                                    range.getEndOffset())));
+        }
+        return (reports.isEmpty() ? "" : objects.toHtml())
+                + (reports.stream().anyMatch(report -> report.getRangeCount() > 0) ? ranges.toHtml() : "");
     }
 
     private static String renderNodes(ClusterSnapshot snapshot) {
@@ -136,7 +167,8 @@ final class StatusPage {
         return node.entry().getDraining() ? Optional.of("draining") : Optional.empty();
     }
 
-    private static String renderContainers(ClusterView view, Map<Integer, Reported<ContainerReport>> containers) {
+    private static String renderContainers(
+            ClusterView view, Map<Integer, Reported<ContainerReport>> containers, Set<Integer> damagedIds) {
         var table = new HtmlTable(
                 "Containers",
                 3,
@@ -157,9 +189,9 @@ final class StatusPage {
                 Optional<String> owner = view.findMember(
                                 view.getContainer(containerId).getOwner())
                         .map(Member::getNodeId);
+                String ownedState = damagedIds.contains(containerId) ? "DAMAGED" : "unavailable";
                 table.addRow(
-                        false,
-                        List.of(containerId, owner.orElse(""), owner.isPresent() ? "unavailable" : "unassigned"));
+                        false, List.of(containerId, owner.orElse(""), owner.isPresent() ? ownedState : "unassigned"));
                 continue;
             }
             ContainerReport report = container.report();

@@ -116,6 +116,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .setStoreUnreachable(store.getHealth() == StoreHealth.UNREACHABLE)
                 .setMemoryUsedBytes(budget.getUsedBytes())
                 .setMemoryBudgetBytes(budget.getCapacityBytes())
+                .addAllDamage(host.getDamageReports())
                 .addAllTakeovers(host.getTakeovers());
         host.getServingContainers().forEach(container -> report.addContainers(toReport(container)));
         return report.build();
