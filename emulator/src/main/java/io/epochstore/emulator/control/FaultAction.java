@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 
 /** What a {@link FaultRule} does to a request that it selects. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
@@ -21,10 +22,13 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 })
 public sealed interface FaultAction {
 
-    /** Answers with HTTP {@code status} 500, 503 or 409 and does not execute the request. */
+    /** Answers with HTTP {@code status} 403, 404, 409, 500 or 503 and does not execute the request. */
     record Fail(int status) implements FaultAction {
         public Fail {
-            checkArgument(status == 500 || status == 503 || status == 409, "status %s is not 500, 503 or 409", status);
+            checkArgument(
+                    List.of(403, 404, 409, 500, 503).contains(status),
+                    "status %s is not 403, 404, 409, 500 or 503",
+                    status);
         }
     }
 
