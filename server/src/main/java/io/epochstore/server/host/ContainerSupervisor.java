@@ -197,10 +197,26 @@ final class ContainerSupervisor {
         return context.coordinator().getView().assignment().getRestoreCount();
     }
 
+    /** Nothing else would open the container again, so this task outlives a defect or an exhausted heap. */
     private void superviseContainer() {
+        for (boolean firstAttempt = true; ; firstAttempt = false) {
+            try {
+                followRole(firstAttempt);
+                return;
+            } catch (CancellationException stopping) {
+                throw stopping;
+            } catch (RuntimeException | Error defect) {
+                LOG.error("The supervision of container {} failed, and starts again", containerId, defect);
+                closeInstance();
+                scheduler.sleep(MAX_BACKOFF);
+            }
+        }
+    }
+
+    private void followRole(boolean opensAtOnce) {
         Duration backoff = MIN_BACKOFF;
         long latestEpoch = 0;
-        boolean permitted = true;
+        boolean permitted = opensAtOnce;
         while (continueRunning()) {
             if (permitted) {
                 long startNanos = context.clock().nanoTime();
