@@ -36,6 +36,7 @@ Two rules were wrong at first:
   waiting second cluster then acquired the store during a 40 s outage of the first ZooKeeper. A node now remembers which ensembles are foreign.
 - In 2 of 1,300 seeds of the cluster simulation, a paused member restored its assignment, with the old ensemble id, over one that a new node had
   created in an erased ZooKeeper. It then found the grant to the new id and stopped. A restored assignment now keeps ZooKeeper's ensemble id.
+  ZooKeeper can lose that id too, so a running node now requests the store again, and stops only if a running ensemble refuses.
 
 ## DNS outages
 

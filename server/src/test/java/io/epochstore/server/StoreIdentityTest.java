@@ -161,6 +161,17 @@ class StoreIdentityTest {
     }
 
     @Test
+    void grantToStoppedEnsembleIsReacquired() {
+        var records = new EnsembleRecords(
+                cluster.getStore(), UUID.fromString(cluster.getTopology().getClusterId()));
+
+        records.createIfAbsent(2, new EnsembleRecord(7, /* granted= */ true, "other"));
+
+        waitUntil("the cluster has the store again", () -> records.readRecord(4).equals(records.readRecord(1)));
+        assertThat(cluster.getNode("node-0").getFailure()).isNotDone();
+    }
+
+    @Test
     void clusterThatMissedRequestStops() throws IOException {
         var release = new CompletableFuture<Boolean>();
         cluster.interceptCreates(key -> {

@@ -38,8 +38,8 @@ final class EnsembleArbiter {
     /** An ensemble gets a new id when it loses its data, and records with its earlier ids are no conflict. */
     private final Set<Long> ownEnsembleIds = new HashSet<>();
 
-    /** The requests of these ensembles are refused even while ZooKeeper is unreachable. */
-    private final Set<Long> foreignEnsembleIds = new HashSet<>();
+    /** Compared with a fresh view before, so their requests can be refused while ZooKeeper is unreachable. */
+    private final Set<Long> checkedEnsembleIds = new HashSet<>();
 
     private int latestNumber;
 
@@ -89,28 +89,39 @@ final class EnsembleArbiter {
     /**
      * Refuses the request of another ensemble, if there is one, and returns a description of any recent conflict.
      *
-     * @throws IdentityConflictException if another ensemble has acquired the store
+     * @throws IdentityConflictException if another ensemble has acquired the store, and refuses to return it
      */
     Optional<String> retainStore() {
-        long ensembleId = recordEnsembleId(context.coordinator().getView());
+        recordEnsembleId(context.coordinator().getView());
         readNewRecords();
         EnsembleRecord current = latest;
-        if (current != null && !isOwn(current)) {
-            if (!foreignEnsembleIds.contains(current.ensembleId())) {
-                // Only a fresh view tells another ensemble from this one after a loss of its data.
-                ensembleId = recordEnsembleId(context.readFreshView());
-            }
-            if (!isOwn(current)) {
-                foreignEnsembleIds.add(current.ensembleId());
-                if (current.granted()) {
-                    throw new IdentityConflictException(describeConflict(current));
-                }
-                appendRecord(ensembleId, /* granted= */ true);
+        if (current != null && confirmForeign(current)) {
+            if (current.granted()) {
+                reacquireStore();
+            } else {
+                appendRecord(recordEnsembleId(context.coordinator().getView()), /* granted= */ true);
             }
         }
         return Optional.ofNullable(foreignRequest)
                 .filter(request -> !isOwn(request) && !hasElapsed(foreignRequestNanos, CONFLICT_DURATION))
                 .map(this::describeConflict);
+    }
+
+    /** Only a fresh view tells another ensemble from this one after a loss of its data. */
+    private boolean confirmForeign(EnsembleRecord content) {
+        if (!isOwn(content) && !checkedEnsembleIds.contains(content.ensembleId())) {
+            recordEnsembleId(context.readFreshView());
+            checkedEnsembleIds.add(content.ensembleId());
+        }
+        return !isOwn(content);
+    }
+
+    /** The grantee may have stopped, or be this ensemble under an id that was lost before this node saw it. */
+    private void reacquireStore() {
+        requested = false;
+        while (!tryAcquireStore()) {
+            context.getScheduler().sleep(POLL_INTERVAL);
+        }
     }
 
     private void appendRecord(long ensembleId, boolean granted) {
