@@ -188,7 +188,9 @@ final class Controller {
         for (ContainerPlacement placement :
                 Placement.planPlacement(current, members.getAvailabilities(), members::getUptime)) {
             ContainerEntry.Builder entry = next.getContainersBuilder(placement.containerId());
-            if (placement.owner() != entry.getOwner()) {
+            // A failed target may have fenced the owner and drawn its clients away, so the owner must reopen.
+            boolean targetFailed = entry.getTarget() != NO_MEMBER && !members.getIncarnations().contains(entry.getTarget());
+            if (targetFailed || placement.owner() != entry.getOwner()) {
                 ContainerEntries.setOwner(entry, placement.owner());
             }
             if (placement.target() != entry.getTarget()) {

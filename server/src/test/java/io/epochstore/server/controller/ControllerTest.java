@@ -201,6 +201,15 @@ class ControllerTest extends ControllerFixture {
                 .containsExactly(1L, 3L, false);
     }
 
+    @Test
+    void ownerReopensAfterItsHandoffTargetFails() {
+        moveAllContainers(2);
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        runStep();
+
+        assertThat(assignment.getContainers(0)).extracting(ContainerEntry::getOwner, ContainerEntry::getEpoch, ContainerEntry::getServing).containsExactly(1L, 2L, false);
+    }
+
     private void startDrainOfMemberTwo() {
         Assignment.Builder next = assignment.toBuilder();
         next.getMembersBuilder(1).setDraining(true);
