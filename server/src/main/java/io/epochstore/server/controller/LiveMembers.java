@@ -75,7 +75,7 @@ final class LiveMembers {
 
     /** Returns the other members that can take the containers of {@code member}. */
     List<Long> getAlternatives(long member) {
-        return List.copyOf(selectMembers(other -> other != member && getAvailability(other) == Availability.ACCEPTING));
+        return List.copyOf(selectMembers(other -> other != member && getAvailability(other).isDestination() && !cluster.getHealth(other).isCongested()));
     }
 
     /** Returns whether, apart from {@code member}, at least as many members are active as impaired. */
@@ -90,8 +90,7 @@ final class LiveMembers {
 
     /** Returns whether {@code member} does not see or complete all that clients offer, so that its load is too low. */
     boolean hasUnservedDemand(long member) {
-        return ((reportedMembers.contains(member) || cluster.getHealth(member).isStalled()) && isFaultLocal(member))
-                || (refusingMembers.contains(member) && 2 * refusingMembers.size() <= entries.size());
+        return (reportedMembers.contains(member) || cluster.getHealth(member).isStalled()) && isFaultLocal(member);
     }
 
     /** Ends the exclusions that are due, and excludes the members that are slow or that clients report. */
@@ -165,7 +164,9 @@ final class LiveMembers {
                 || hasUnservedDemand(member)) {
             return Availability.DEGRADED;
         }
-        return health.isCongested() ? Availability.CONGESTED : Availability.ACCEPTING;
+        // Any caller can provoke a refusal, so it only withholds containers, and never moves one or prevents a failover.
+        boolean refusing = refusingMembers.contains(member) && 2 * refusingMembers.size() <= entries.size();
+        return health.isCongested() || refusing ? Availability.CONGESTED : Availability.ACCEPTING;
     }
 
     private boolean isImpaired(long member) {
