@@ -189,7 +189,8 @@ final class Controller {
                 Placement.planPlacement(current, members.getAvailabilities(), members::getUptime)) {
             ContainerEntry.Builder entry = next.getContainersBuilder(placement.containerId());
             // A failed target may have fenced the owner and drawn its clients away, so the owner must reopen.
-            boolean targetFailed = entry.getTarget() != NO_MEMBER && !members.getIncarnations().contains(entry.getTarget());
+            boolean targetFailed =
+                    entry.getTarget() != NO_MEMBER && !members.getIncarnations().contains(entry.getTarget());
             if (targetFailed || placement.owner() != entry.getOwner()) {
                 ContainerEntries.setOwner(entry, placement.owner());
             }

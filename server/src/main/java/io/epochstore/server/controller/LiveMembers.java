@@ -75,7 +75,9 @@ final class LiveMembers {
 
     /** Returns the other members that can take the containers of {@code member}. */
     List<Long> getAlternatives(long member) {
-        return List.copyOf(selectMembers(other -> other != member && getAvailability(other).isDestination() && !cluster.getHealth(other).isCongested()));
+        return List.copyOf(selectMembers(other -> other != member
+                && getAvailability(other).isDestination()
+                && !cluster.getHealth(other).isCongested()));
     }
 
     /** Returns whether, apart from {@code member}, at least as many members are active as impaired. */
@@ -164,7 +166,8 @@ final class LiveMembers {
                 || hasUnservedDemand(member)) {
             return Availability.DEGRADED;
         }
-        // Any caller can provoke a refusal, so it only withholds containers, and never moves one or prevents a failover.
+        // Any caller can provoke a refusal, so it only withholds containers, and never moves one or prevents a
+        // failover.
         boolean refusing = refusingMembers.contains(member) && 2 * refusingMembers.size() <= entries.size();
         return health.isCongested() || refusing ? Availability.CONGESTED : Availability.ACCEPTING;
     }

@@ -207,7 +207,9 @@ class ControllerTest extends ControllerFixture {
         failures.put(2L, PeerHealth.Missing.SILENT);
         runStep();
 
-        assertThat(assignment.getContainers(0)).extracting(ContainerEntry::getOwner, ContainerEntry::getEpoch, ContainerEntry::getServing).containsExactly(1L, 2L, false);
+        assertThat(assignment.getContainers(0))
+                .extracting(ContainerEntry::getOwner, ContainerEntry::getEpoch, ContainerEntry::getServing)
+                .containsExactly(1L, 2L, false);
     }
 
     private void startDrainOfMemberTwo() {
