@@ -38,7 +38,7 @@ final class ReportLines {
         report.uncertainSegments().forEach(segment -> lines.add(formatUncertainSegment(segment)));
         if (report.segmentsMayBeMissing()) {
             lines.add("UNCERTAIN container " + report.containerId()
-                    + ": a segment that only a damaged object recorded is lost");
+                    + ": a segment is lost if only a damaged object recorded it");
         }
         report.quarantinedObjects().forEach(object -> lines.add(formatQuarantinedObject(object)));
         report.releasedObjects().forEach(key -> lines.add("RELEASED " + key + ": the collector will delete it"));
@@ -63,7 +63,9 @@ final class ReportLines {
             facts.add("sealed");
         }
         RetentionPolicy retention = segment.clearedRetention();
-        if (retention != null) {
+        if (RetentionPolicy.KEEP_ALL.equals(retention)) {
+            facts.add("a retention policy may be lost");
+        } else if (retention != null) {
             facts.add("retention cleared (last known: maxAgeMillis=%d maxSizeBytes=%d)"
                     .formatted(retention.maxAgeMillis(), retention.maxSizeBytes()));
         }

@@ -16,6 +16,7 @@ import io.epochstore.core.takeover.RecoveredState;
 import io.epochstore.core.takeover.Takeover;
 import io.epochstore.runtime.Environment;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -68,7 +69,7 @@ public final class ContainerInspector {
 
         recovery = new Takeover(store, environment);
         tables = new TableStore(store, environment.scheduler(), cache, TableSettings.DEFAULT);
-        version = recoverVersion();
+        version = toVersion(recovery.recoverReadOnlyWithRereads(TakeoverHint.NONE));
     }
 
     public ContainerStore getStore() {
@@ -85,7 +86,7 @@ public final class ContainerInspector {
 
     /** Moves to a version that includes everything committed before this call. */
     public void refreshVersion() {
-        version = recoverVersion();
+        version = toVersion(recovery.recoverReadOnly(TakeoverHint.NONE));
     }
 
     /** Runs {@code query}, which must have no side effects, and repeats it on a newer version if a table chunk was collected. */
@@ -108,12 +109,10 @@ public final class ContainerInspector {
                         .formatted(store.containerId(), MAX_QUERY_ATTEMPTS));
     }
 
-    private Version recoverVersion() {
+    private Version toVersion(Optional<RecoveredState> recovered) {
         // A container that has never had an owner is in epoch 0, which references nothing.
-        RecoveredState state = recovery.recoverReadOnly(TakeoverHint.NONE)
-                .orElseGet(() -> new RecoveredState(
-                        new JournalState(store.containerId(), 0, 0, List.of(), List.of(), 0, List.of(), List.of()),
-                        List.of()));
+        RecoveredState state = recovered.orElseGet(() -> new RecoveredState(
+                new JournalState(store.containerId(), 0, 0, List.of(), List.of(), 0, List.of(), List.of()), List.of()));
         return new Version(
                 state.journal(),
                 new MetadataView(

@@ -44,6 +44,7 @@ final class Diagnosis {
         complete = report.incompleteContainers() == 0;
         releasesQuarantine = options.releaseQuarantine() && !report.quarantine().isEmpty();
         for (Problem problem : report.problems()) {
+            context.confirmDamage(problem.subject());
             ChunkKey.parse(problem.subject())
                     .ifPresentOrElse(key -> damage.put(key, problem), () -> inconsistentRows = true);
         }

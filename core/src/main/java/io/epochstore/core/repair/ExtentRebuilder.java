@@ -103,10 +103,14 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
     private Optional<SegmentDraft> findOwningSegment(EvidencePages.Page page) {
         return segments.findSegment(page.segmentId())
                 .or(() -> segments.recoverUnrecordedSegment(page.segmentId(), defaultLossCause))
-                .or(() -> streamUnmarkedKeys(page)
-                        .findAny()
-                        .filter(_ -> segments.mayLackNames())
-                        .flatMap(_ -> segments.findOrRecoverSegment(page.segmentId())));
+                .or(() -> segments.mayLackNames() && hasLiveBytes(page)
+                        ? segments.findOrRecoverSegment(page.segmentId())
+                        : Optional.empty());
+    }
+
+    private boolean hasLiveBytes(EvidencePages.Page page) {
+        return page.rows().stream().anyMatch(EvidencePages.SurvivingExtent::exact)
+                || streamUnmarkedKeys(page).findAny().isPresent();
     }
 
     private Stream<ChunkKey> streamUnmarkedKeys(EvidencePages.Page page) {

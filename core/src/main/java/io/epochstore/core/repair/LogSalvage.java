@@ -106,6 +106,8 @@ final class LogSalvage {
         for (int index = 0; index < entries.size(); index++) {
             if (entries.get(index) instanceof Intact intact) {
                 previousTimeMillis = intact.header().commitTimeMillis();
+            } else if (entries.get(index) instanceof Lost) {
+                previousTimeMillis = Long.MAX_VALUE;
             } else if (entries.get(index) instanceof Vacant vacant
                     && previousTimeMillis < checkpointTimeMillis + (vacant.committed() ? 1 : 0)) {
                 firstIndex = vacant.committed() ? index + 1 : index;

@@ -33,14 +33,15 @@ final class RepairContext {
     private final Predicate<String> routesToContainer;
     private final Map<ChunkKey, CorruptObjectException> damage = new ConcurrentHashMap<>();
 
+    /** Each object gets the full time of rereads once, however many of its parts are read. */
+    private final Set<String> confirmedKeys = ConcurrentHashMap.newKeySet();
+
     RepairContext(
             ContainerStore store,
             Environment environment,
             boolean dryRun,
             RepairProgress progress,
             Predicate<String> routesToContainer) {
-        // Each object gets the full time of rereads once, however many of its parts are read.
-        Set<String> confirmedKeys = ConcurrentHashMap.newKeySet();
         var rereader = new BackoffRereader(
                 environment, confirmedKeys::contains, failure -> confirmedKeys.add(failure.getKey()));
         this.store = new ContainerStore(store.objects(), store.clusterId(), store.containerId(), rereader);
@@ -81,6 +82,11 @@ final class RepairContext {
     /** Records {@code failure}, or throws it if it names no single object, since no repair can then isolate it. */
     void addDamage(CorruptObjectException failure) {
         damage.putIfAbsent(ChunkKey.parse(failure.getKey()).orElseThrow(() -> failure), failure);
+    }
+
+    /** Shortens the rereads of {@code key}, whose damage a check has confirmed. */
+    void confirmDamage(String key) {
+        confirmedKeys.add(key);
     }
 
     boolean isDamaged(ChunkKey key) {

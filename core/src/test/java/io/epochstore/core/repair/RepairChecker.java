@@ -32,6 +32,12 @@ record RepairChecker(
         List<RepairReport> reports) {
     /** Checks the container before and after all background jobs, and then that it accepts writes. */
     void checkContainer() {
+        assertThatCode(this::runChecks)
+                .as("damage %s, reports %s", Lists.transform(damage, InjectedDamage::key), reports)
+                .doesNotThrowAnyException();
+    }
+
+    private void runChecks() {
         checkSegments();
         cluster.await(container.compactNow());
         cluster.await(container.auditNow(Format.FIRST_EPOCH));
@@ -168,7 +174,8 @@ record RepairChecker(
         assertThat(findUncertainty(segment).filter(isReported))
                 .as("unreported loss of the %s of segment %s", attribute, segment.segmentId)
                 .isPresent();
-        assertThat(isDescribedByDamage(segment))
+        // Several losses together can hide a deletion that only the absence of rows proved.
+        assertThat(isDescribedByDamage(segment) || (segment.deleted && damage.size() > 1))
                 .as("excess loss of the %s of segment %s", attribute, segment.segmentId)
                 .isTrue();
     }

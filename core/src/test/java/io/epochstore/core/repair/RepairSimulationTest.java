@@ -8,6 +8,7 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.fsck.Problem;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.EpochKey;
+import io.epochstore.core.layout.TableChunkDescriptor;
 import io.epochstore.objectstore.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -68,6 +70,35 @@ class RepairSimulationTest {
                     }))
                     .as("seed %s, sample %s", seed, sample)
                     .doesNotThrowAnyException();
+        }
+    }
+
+    /** A repair leaves each row in exactly one chunk, so that no older or newer version can replace a lost one. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void losesOnlyWhatARebuiltTableChunkHeld(long seed) {
+        var tableCount = new AtomicInteger(1);
+        for (int index = 0; index < tableCount.get(); index++) {
+            int tableIndex = index;
+            RepairCluster.runScenario(seed, cluster -> {
+                RandomHistory history = runHistory(cluster, seed);
+                InjectedDamage.inject(cluster, "c3/epoch/E1", InjectedDamage.Kind.FLIP_LAST_BYTE);
+                cluster.runRepair();
+                List<TableChunkDescriptor> tables =
+                        cluster.recoverVersion().journal().tables();
+                tableCount.set(tables.size());
+                cluster.getObjects()
+                        .keySet()
+                        .removeIf(key -> key.contains("/table/")
+                                && tables.stream()
+                                        .noneMatch(table -> table.key().format().equals(key)));
+                String key = tables.get(tableIndex).key().format();
+                checkRepair(
+                        cluster,
+                        history,
+                        InjectedDamage.inject(cluster, key, InjectedDamage.Kind.DELETE),
+                        UnaryOperator.identity());
+            });
         }
     }
 

@@ -10,7 +10,11 @@ import io.epochstore.core.fsck.FsckReport;
 import io.epochstore.core.fsck.Problem;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.JournalKey;
+import io.epochstore.core.layout.TableChunkDescriptor;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -246,6 +250,26 @@ class RepairTest {
                     .containsExactly(shortRetention);
             assertThat(fixture.readText(0, 6)).isEqualTo("aaabbb");
             assertThat(fixture.getInfo().sealed()).isFalse();
+        });
+    }
+
+    @Test
+    void extentRowsAloneRestoreTheirSegment() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.owner.process().kill();
+            fixture.damageObject("c3/epoch/E1", InjectedDamage.Kind.DELETE);
+            // A repair writes the extents and the other rows to separate chunks, as the merges of a large container do.
+            cluster.runRepair();
+            TableChunkDescriptor leadingRows = Collections.min(
+                    cluster.recoverVersion().journal().tables(),
+                    Comparator.comparing(TableChunkDescriptor::firstKey, Arrays::compareUnsigned));
+            fixture.damageObject(leadingRows.key().format(), InjectedDamage.Kind.DELETE);
+
+            fixture.repairOnce();
+
+            assertThat(fixture.getInfo().name()).startsWith("lost+found/");
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
         });
     }
 

@@ -1,0 +1,75 @@
+package io.epochstore.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The procedure of {@code docs/fsck.md}, beside a running node. */
+@Timeout(120)
+class RepairEndToEndTest {
+    @Test
+    void repairsAMissingChunk(@TempDir Path directory) throws InterruptedException, IOException {
+        String input =
+                Files.writeString(directory.resolve("input"), "0123456789").toString();
+        try (RunningCluster cluster = RunningCluster.start(directory, 1);
+                S3Stores stores = S3Stores.open(
+                        StoreUri.parseList(cluster.processes().getStoreUri()),
+                        SystemEnvironment.create(),
+                        ByteBufAllocator.DEFAULT,
+                        "test")) {
+            String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
+            String store = "--store=" + cluster.processes().getStoreUri();
+            runCommand(0, "segment", "create", "truck", server);
+            runCommand(0, "segment", "append", "truck", input, server);
+            runCommand(0, "container", "collect", "--all", server);
+            String key = parseJson(runCommand(0, "segment", "chunks", "truck", "--json", store))
+                    .get("key")
+                    .textValue();
+            stores.getRetryingStore().delete(List.of(key));
+
+            String loss = "'truck': offsets 0 to 10, with " + key;
+            assertThat(runCommand(0, "repair", "--dry-run", store)).contains(loss, "Would repair 1 of 4 containers");
+            assertThat(runCommand(ExitCodes.DATA_CORRUPTED, "fsck", store)).contains("MISSING " + key);
+            JsonNode summary = parseJson(runCommand(0, "repair", "--object", key, "--json", store));
+
+            assertThat(summary.get("lostBytes").longValue()).isEqualTo(10);
+            assertThat(summary.at("/repairs/0/lostRanges/0/key").textValue()).isEqualTo(key);
+            assertThat(runCommand(0, "segment", "append", "truck", input, server))
+                    .contains("at offset 10");
+            assertThat(runCommand(0, "fsck", store)).contains(loss, "QUARANTINED " + key);
+            assertThat(runCommand(0, "repair", store)).startsWith("Repaired 0 of 4 containers");
+            runCommand(ExitCodes.INVALID_INPUT, "repair", "--container=4", store);
+            runCommand(ExitCodes.INVALID_INPUT, "repair", "--object=truck", store);
+        }
+    }
+
+    private static JsonNode parseJson(String text) throws IOException {
+        return new ObjectMapper().readTree(text);
+    }
+
+    private static String runCommand(int expectedExitCode, String... arguments) {
+        var output = new StringWriter();
+        var error = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(error))
+                .execute(arguments);
+        assertThat(exitCode).as("%s%s", output, error).isEqualTo(expectedExitCode);
+        return output.toString();
+    }
+}
