@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 
 /**
  * After all segments are deleted and collected, no pack or segment chunk remains, and each fenced epoch has its record
- * and exactly one log and one journal object: its seals. A listing cannot tell whether a table chunk is referenced.
+ * and exactly its seals: one log slot and two consecutive journal slots.
+ * A listing cannot tell whether a table chunk is referenced.
  */
 final class GarbageIsDeleted implements Guarantee {
     private static final Pattern EPOCH_RECORD = Pattern.compile("(c\\d+)/epoch/E(\\d+)");
@@ -35,13 +36,15 @@ final class GarbageIsDeleted implements Guarantee {
         if (!keys.contains(epochRecord.group(1) + "/epoch/E" + fencedEpoch)) {
             violations.accept("the predecessor of " + key + " is missing");
         }
-        for (String kind : List.of("log", "journal")) {
-            String prefix = "%s/E%s/%s/".formatted(epochRecord.group(1), fencedEpoch, kind);
-            List<String> remaining =
-                    keys.stream().filter(other -> other.startsWith(prefix)).toList();
-            if (remaining.size() != 1) {
-                violations.accept("expected only the seal under %s, but found %s".formatted(prefix, remaining));
-            }
+        String epochPrefix = "%s/E%s/".formatted(epochRecord.group(1), fencedEpoch);
+        checkSeals(epochPrefix + "log/", 1, keys, violations);
+        checkSeals(epochPrefix + "journal/", 2, keys, violations);
+    }
+
+    private static void checkSeals(String prefix, int sealCount, List<String> keys, Consumer<String> violations) {
+        List<Long> slots = keys.stream().filter(key -> key.startsWith(prefix)).map(key -> Long.valueOf(key.substring(prefix.length() + "O".length()))).sorted().toList();
+        if (slots.size() != sealCount || slots.getLast() - slots.getFirst() != sealCount - 1) {
+            violations.accept("expected only %d consecutive seals under %s, but found the slots %s".formatted(sealCount, prefix, slots));
         }
     }
 }

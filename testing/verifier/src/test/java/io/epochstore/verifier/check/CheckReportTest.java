@@ -37,7 +37,7 @@ class CheckReportTest {
     private static final Result DONE = new Result.Done();
     private static final Result UNKNOWN = new Result.Unknown("");
     private static final List<String> PERMANENT_KEYS =
-            List.of("c0/epoch/E2", "c0/epoch/E1", "c0/E1/log/O5", "c0/E1/journal/O2");
+            List.of("c0/epoch/E2", "c0/epoch/E1", "c0/E1/log/O5", "c0/E1/journal/O2", "c0/E1/journal/O3");
 
     private final List<Call> calls = new ArrayList<>();
     private long timeMicros;
@@ -311,7 +311,7 @@ class CheckReportTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"c0/E1/pack/O0", "c0/E1/segment/7/O0-1", "c0/E1/log/O6", "c0/E1/log/O5", "c0/epoch/E1"})
+    @CsvSource({"c0/E1/pack/O0", "c0/E1/segment/7/O0-1", "c0/E1/log/O6", "c0/E1/log/O5", "c0/E1/journal/O3", "c0/E1/journal/O4", "c0/epoch/E1"})
     void detectsLeakedOrMissingObject(String key) {
         addListing(List.copyOf(Sets.symmetricDifference(Set.copyOf(PERMANENT_KEYS), Set.of(key))));
         assertThat(findViolations().get(GarbageIsDeleted.class.getSimpleName())).hasSize(1);
