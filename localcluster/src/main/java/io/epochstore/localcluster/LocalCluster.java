@@ -202,12 +202,10 @@ public final class LocalCluster implements AutoCloseable {
                         ? List.of(
                                 "--data-directory",
                                 spec.directory().resolve("store").toString())
-                        : List.of(
-                                "--memory",
-                                "--preallocate-mb",
-                                Long.toString(store.preallocatedMb()),
-                                "--history",
-                                getHistoryFile().toString()));
+                        : List.of("--memory", "--preallocate-mb", Long.toString(store.preallocatedMb())));
+        if (store.servesHistory()) {
+            arguments.addAll(List.of("--history", getHistoryFile().toString()));
+        }
         spec.credentials()
                 .ifPresent(tls -> arguments.addAll(
                         List.of("--token-file", tls.getEmulatorTokenFile().toString())));

@@ -92,7 +92,8 @@ public final class LocalBenchmark {
             System.setProperty("aws.sessionToken", tls.getEmulatorToken());
             tls.getTrustProperties().forEach(System::setProperty);
         });
-        return new StoreSpec.Emulated(LatencyProfile.NONE.toString(), false, estimateStoredMb());
+        return new StoreSpec.Emulated(
+                LatencyProfile.NONE.toString(), false, estimateStoredMb(), /* servesHistory= */ true);
     }
 
     /** Runs under a new, unique prefix in the buckets of {@code storeUri}, and deletes that prefix if the run passes. */

@@ -42,9 +42,14 @@ final class GarbageIsDeleted implements Guarantee {
     }
 
     private static void checkSeals(String prefix, int sealCount, List<String> keys, Consumer<String> violations) {
-        List<Long> slots = keys.stream().filter(key -> key.startsWith(prefix)).map(key -> Long.valueOf(key.substring(prefix.length() + "O".length()))).sorted().toList();
+        List<Long> slots = keys.stream()
+                .filter(key -> key.startsWith(prefix))
+                .map(key -> Long.valueOf(key.substring(prefix.length() + "O".length())))
+                .sorted()
+                .toList();
         if (slots.size() != sealCount || slots.getLast() - slots.getFirst() != sealCount - 1) {
-            violations.accept("expected only %d consecutive seals under %s, but found the slots %s".formatted(sealCount, prefix, slots));
+            violations.accept("expected only %d consecutive seals under %s, but found the slots %s"
+                    .formatted(sealCount, prefix, slots));
         }
     }
 }

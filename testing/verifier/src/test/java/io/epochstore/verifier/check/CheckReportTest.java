@@ -311,7 +311,15 @@ class CheckReportTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"c0/E1/pack/O0", "c0/E1/segment/7/O0-1", "c0/E1/log/O6", "c0/E1/log/O5", "c0/E1/journal/O3", "c0/E1/journal/O4", "c0/epoch/E1"})
+    @CsvSource({
+        "c0/E1/pack/O0",
+        "c0/E1/segment/7/O0-1",
+        "c0/E1/log/O6",
+        "c0/E1/log/O5",
+        "c0/E1/journal/O3",
+        "c0/E1/journal/O4",
+        "c0/epoch/E1"
+    })
     void detectsLeakedOrMissingObject(String key) {
         addListing(List.copyOf(Sets.symmetricDifference(Set.copyOf(PERMANENT_KEYS), Set.of(key))));
         assertThat(findViolations().get(GarbageIsDeleted.class.getSimpleName())).hasSize(1);
