@@ -137,6 +137,16 @@ class ProgressPolicyTest extends ControllerFixture {
     }
 
     @Test
+    void containerThatMovedForStoppedAppendsMovesAgainIfItStalls() {
+        Assignment initial = assignment;
+        receivesAppends = (_, containerId) -> initial.getContainers(containerId).getOwner() != 2;
+        stalls = (member, containerId) -> member != initial.getContainers(containerId).getOwner();
+        runForSeconds(20);
+
+        assertThat(countMoves()).isGreaterThan(1);
+    }
+
+    @Test
     void moveThatStopsAppendsIsUndoneAndItsTargetKeepsOtherClients() {
         int movedId = moveContainerFromOneToTwo();
         receivesAppends = (member, containerId) -> member != 2 || containerId != movedId;
