@@ -62,7 +62,8 @@ final class ProgressPolicy {
     private static Optional<Trial> advanceTrial(
             Trial trial, long owner, HostedContainer report, LiveMembers members, long nowNanos) {
         if (report.getWaitMillis() >= PeerHealth.STALL_TIMEOUT.toMillis()) {
-            // Only stalls on two different owners show that the container is the cause. Otherwise it needs another trial.
+            // Only stalls on two different owners show that the container is the cause. Otherwise it needs another
+            // trial.
             return owner == trial.suspect() || trial.fault() != Exclusion.STALLED
                     ? Optional.empty()
                     : Optional.of(new Trial(NO_MEMBER, trial.fault(), true, new Timer()));

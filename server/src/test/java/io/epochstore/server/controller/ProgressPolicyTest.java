@@ -140,7 +140,8 @@ class ProgressPolicyTest extends ControllerFixture {
     void containerThatMovedForStoppedAppendsMovesAgainIfItStalls() {
         Assignment initial = assignment;
         receivesAppends = (_, containerId) -> initial.getContainers(containerId).getOwner() != 2;
-        stalls = (member, containerId) -> member != initial.getContainers(containerId).getOwner();
+        stalls = (member, containerId) ->
+                member != initial.getContainers(containerId).getOwner();
         runForSeconds(20);
 
         assertThat(countMoves()).isGreaterThan(1);

@@ -150,6 +150,8 @@ final class FaultInjector {
                 // A move to the victim would succeed, and stall the container for a second time.
                 combineFaults(workload.preventMovesTo(victim), storeFaults.failLogPuts(victim, choices.drawOneIn(2)));
             case STORE_ERRORS -> storeFaults.failRandomRequests();
+            case NODE_ON_STORE_COPY -> cluster.startNodeOnStoreCopy()::kill;
+            case SECOND_CLUSTER -> cluster.startNodeOnSecondZooKeeper()::kill;
             case CLIENT_ISOLATED -> {
                 faultyHosts.add(choices.drawElement(clients));
                 yield partitionHost(faultyHosts.getLast(), cluster.getNodeHosts());

@@ -43,6 +43,10 @@ enum FaultKind {
     LOG_PUT_FAILURE,
     /** Of all store requests, 5% fail or lose their response. */
     STORE_ERRORS,
+    /** A further node starts on a copy of the store. */
+    NODE_ON_STORE_COPY,
+    /** A further node starts on the same store, with a ZooKeeper of its own. */
+    SECOND_CLUSTER,
     CLIENT_ISOLATED,
     CLIENT_PAUSE,
     ZOOKEEPER_OUTAGE,
@@ -57,6 +61,8 @@ enum FaultKind {
     boolean justifiesFailover() {
         return switch (this) {
             case STORE_ERRORS,
+                    NODE_ON_STORE_COPY,
+                    SECOND_CLUSTER,
                     CLIENT_ISOLATED,
                     CLIENT_PAUSE,
                     ZOOKEEPER_OUTAGE,
@@ -72,9 +78,9 @@ enum FaultKind {
         return this == CRASH_WITH_CONTROLLER_WITHOUT_ZOOKEEPER || this == NODE_WITHOUT_SOME_HOSTS ? 3 : 2;
     }
 
-    /** Omits refused credentials, which are a permanent failure if no reachable node accepts them. */
+    /** Omits the misconfigurations, which are tolerated only while a correctly configured node works. */
     static List<FaultKind> listOverlappingFaults() {
-        return List.copyOf(EnumSet.complementOf(EnumSet.of(CREDENTIALS_REFUSED)));
+        return List.copyOf(EnumSet.complementOf(EnumSet.of(CREDENTIALS_REFUSED, NODE_ON_STORE_COPY, SECOND_CLUSTER)));
     }
 
     /** Returns the kinds that, alone, leave a healthy node that every client, the store and ZooKeeper can reach. */

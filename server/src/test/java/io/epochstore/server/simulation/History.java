@@ -113,6 +113,9 @@ final class History {
     /** A successful drain, and how many containers the processes of {@code nodeId} owned when it returned. */
     record Drain(String nodeId, long ownedContainerCount) implements Event {}
 
+    /** An attempt of a misconfigured node to create the epoch record at {@code key}. */
+    record MisconfiguredClaim(String key) implements Event {}
+
     record ConvergenceTimeout(String assignment) implements Event {}
 
     /** A member that lost its live state, or a container without a handoff. */

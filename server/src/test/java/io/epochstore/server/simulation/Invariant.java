@@ -5,9 +5,10 @@ import java.util.stream.Stream;
 
 /** One guarantee of the cluster and its client, checked against the history of a run. */
 interface Invariant extends NamedInvariant<History> {
-    /** The first two come first because the others need the final read to have succeeded. */
+    /** The order matters: those after {@link EveryCallGetsAResult} need the final read to have succeeded. */
     static void checkAll(History history) {
         Stream.of(
+                        new MisconfiguredNodesServeNothing(),
                         new NoUnexpectedFailure(),
                         new EveryCallGetsAResult(),
                         new AppendsAreStoredExactlyOnce(),

@@ -3,21 +3,30 @@ package io.epochstore.server.simulation;
 import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.runtime.Cancellable;
+import io.epochstore.runtime.Futures;
+import io.epochstore.server.simulation.History.MisconfiguredClaim;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
+import io.epochstore.simulator.StoreRequest;
 import io.grpc.ManagedChannel;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The network, store, ZooKeeper and node hosts of one run. A node's id is its host name, unless a fault duplicates an id. */
 final class SimulatedCluster {
     static final String STORE_HOST = "store";
 
+    private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
+
     private final Simulation simulation;
+    private final History history;
     private final SimulatedNetwork network;
     private final SimulatedObjectStore store;
     private final SimulatedZooKeeper zooKeeper;
@@ -31,10 +40,11 @@ final class SimulatedCluster {
 
     SimulatedCluster(Simulation simulation, History history, int nodeCount, int containerCount) {
         this.simulation = simulation;
+        this.history = history;
         this.network = new SimulatedNetwork(simulation);
         this.store = new SimulatedObjectStore(simulation);
         this.assignments = new AssignmentObserver(simulation, history);
-        this.zooKeeper = new SimulatedZooKeeper(simulation, network, assignments::onWrite);
+        this.zooKeeper = new SimulatedZooKeeper(SimulatedZooKeeper.HOST, simulation, network, assignments::onWrite);
         this.record = ClusterRecord.format(
                 List.of(store.getBackingStore()), List.of("bucket"), containerCount, simulation.newRandom());
         this.nodeHosts =
@@ -51,11 +61,49 @@ final class SimulatedCluster {
     }
 
     SimulatedNode startNode(String host, String nodeId) {
-        var node = new SimulatedNode(this, new Endpoint(host, simulation.startProcess(host)), nodeId);
+        SimulatedNode node = startNode(host, nodeId, store, zooKeeper);
+        Futures.addListener(
+                node.getFailure(),
+                () -> LOG.error(
+                        "The node stopped although its configuration is correct",
+                        node.getFailure().resultNow()));
+        return node;
+    }
+
+    private SimulatedNode startNode(
+            String host, String nodeId, SimulatedObjectStore nodeStore, SimulatedZooKeeper ensemble) {
+        var node =
+                new SimulatedNode(this, new Endpoint(host, simulation.startProcess(host)), nodeId, nodeStore, ensemble);
         latestNodesByHost.put(host, node);
         network.startListening(node.getEndpoint());
         node.start();
         return node;
+    }
+
+    SimulatedNode startNodeOnStoreCopy() {
+        var copy = new SimulatedObjectStore(simulation);
+        store.getBackingStore()
+                .getObjects()
+                .forEach((key, bytes) -> copy.getBackingStore().create(key, Unpooled.wrappedBuffer(bytes)));
+        return startMisconfiguredNode(copy, zooKeeper);
+    }
+
+    SimulatedNode startNodeOnSecondZooKeeper() {
+        var ensemble = new SimulatedZooKeeper("zookeeper-2", simulation, network, (_, _) -> {});
+        ensemble.startServer(SimulatedZooKeeper.Snapshot.EMPTY);
+        return startMisconfiguredNode(store, ensemble);
+    }
+
+    private SimulatedNode startMisconfiguredNode(SimulatedObjectStore nodeStore, SimulatedZooKeeper ensemble) {
+        String host = "misconfigured";
+        nodeStore.addObserver(request -> {
+            if (request.clientName().equals(host)
+                    && request.operation() == StoreRequest.Operation.CREATE
+                    && request.key().contains("/epoch/")) {
+                history.addEvent(new MisconfiguredClaim(request.key()));
+            }
+        });
+        return startNode(host, host, nodeStore, ensemble);
     }
 
     /** Returns the latest process of {@code host}, which may have exited. */

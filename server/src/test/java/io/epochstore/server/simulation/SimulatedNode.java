@@ -15,6 +15,7 @@ import io.epochstore.server.NodePlatform;
 import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.rpc.PeerChannelFactory;
 import io.epochstore.server.security.ListenerSecurity;
+import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.TrackingAllocator;
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
@@ -45,7 +46,12 @@ final class SimulatedNode {
     private final MutableHandlerRegistry methods = new MutableHandlerRegistry();
     private List<String> refusedHosts = List.of();
 
-    SimulatedNode(SimulatedCluster cluster, Endpoint endpoint, String nodeId) {
+    SimulatedNode(
+            SimulatedCluster cluster,
+            Endpoint endpoint,
+            String nodeId,
+            SimulatedObjectStore store,
+            SimulatedZooKeeper zooKeeper) {
         this.cluster = cluster;
         this.endpoint = endpoint;
         Environment environment = endpoint.getEnvironment();
@@ -63,8 +69,8 @@ final class SimulatedNode {
                 environment.scheduler().newSerialExecutor(),
                 allocator,
                 new CompositeMeterRegistry(new MeterClock(environment.clock())),
-                List.of(cluster.getStore().connect(endpoint.host(), environment, allocator)),
-                new SimulatedZooKeeperSession(cluster.getNetwork(), cluster.getZooKeeper(), endpoint),
+                List.of(store.connect(endpoint.host(), environment, allocator)),
+                new SimulatedZooKeeperSession(cluster.getNetwork(), zooKeeper, endpoint),
                 new PeerChannels());
         ClusterRecord record = cluster.getRecord();
         this.assembly = new NodeAssembly(member, "", record, ContainerConfig.DEFAULT, platform);
@@ -83,6 +89,10 @@ final class SimulatedNode {
         return member;
     }
 
+    CompletableFuture<RuntimeException> getFailure() {
+        return assembly.getFailure();
+    }
+
     boolean isRunning() {
         return !endpoint.process().isKilled();
     }
@@ -99,12 +109,7 @@ final class SimulatedNode {
 
     /** Joins the cluster in the background, and exits if the store is unavailable. */
     void start() {
-        Futures.addListener(assembly.getFailure(), () -> {
-            LOG.error(
-                    "The node stopped although its configuration is correct",
-                    assembly.getFailure().resultNow());
-            kill();
-        });
+        Futures.addListener(getFailure(), this::kill);
         endpoint.getScheduler().start("main", () -> {
             try {
                 assembly.joinCluster(CompletableFuture.allOf());

@@ -38,6 +38,7 @@ final class SimulatedZooKeeper {
     /** The default {@code tickTime}. A session expires at the first tick after its timeout. */
     private static final Duration TICK_INTERVAL = Duration.ofSeconds(2);
 
+    private final String host;
     private final Simulation simulation;
     private final SimulatedNetwork network;
     private final BiConsumer<String, ByteString> writeObserver;
@@ -57,7 +58,12 @@ final class SimulatedZooKeeper {
     }
 
     /** Creates a stopped server, which passes the path and data of each write to {@code writeObserver}. */
-    SimulatedZooKeeper(Simulation simulation, SimulatedNetwork network, BiConsumer<String, ByteString> writeObserver) {
+    SimulatedZooKeeper(
+            String host,
+            Simulation simulation,
+            SimulatedNetwork network,
+            BiConsumer<String, ByteString> writeObserver) {
+        this.host = host;
         this.simulation = simulation;
         this.network = network;
         this.writeObserver = writeObserver;
@@ -69,7 +75,7 @@ final class SimulatedZooKeeper {
         sessionDeadlines.clear();
         snapshot.sessionIds().forEach(this::extendSession);
         zxid = snapshot.zxid();
-        endpoint = new Endpoint(HOST, simulation.startProcess(HOST));
+        endpoint = new Endpoint(host, simulation.startProcess(host));
         network.startListening(endpoint);
         Scheduler scheduler = endpoint.getScheduler();
         scheduler.start("session-expiry", () -> {
@@ -87,6 +93,10 @@ final class SimulatedZooKeeper {
         endpoint = null;
         dataWatches.clear();
         childWatches.clear();
+    }
+
+    String getHost() {
+        return host;
     }
 
     boolean isRunning() {

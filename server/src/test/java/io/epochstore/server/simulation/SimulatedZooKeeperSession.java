@@ -131,7 +131,7 @@ final class SimulatedZooKeeperSession implements ZooKeeperSession {
         if (closed) {
             return;
         }
-        Connection connection = network.connect(endpoint, SimulatedZooKeeper.HOST, TIMEOUTS);
+        Connection connection = network.connect(endpoint, server.getHost(), TIMEOUTS);
         Connection.Socket socket = connection.getClientSocket();
         socket.addCloseListener(_ -> onDisconnected());
         idleTimer = timers.schedule(TIMEOUTS.connect(), socket::close);
