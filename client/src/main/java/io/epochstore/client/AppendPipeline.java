@@ -134,13 +134,14 @@ final class AppendPipeline {
 
     private void drainSubmitted() {
         try {
-            pacer.recordSend(getLoop().nanoTime());
+            long nowNanos = getLoop().nanoTime();
+            pacer.recordSend(nowNanos);
             for (int count = 0; count < MAX_APPENDS_PER_DRAIN && !submitted.isEmpty(); count++) {
                 PendingAppend append = submitted.remove();
                 if (dispatcher.isClosed()) {
                     append.writer.fail(UnavailableException.forClosedClient());
                 }
-                append.writer.addAppend(append);
+                append.writer.addAppend(append, nowNanos);
             }
         } finally {
             boolean backlogged = !submitted.isEmpty();

@@ -11,6 +11,9 @@ interface ClusterView {
     /** Returns the addresses of the nodes that currently send routing updates. */
     List<String> getResponsiveAddresses();
 
+    /** Returns the addresses of all nodes, as of the last routing update. */
+    List<String> getLiveAddresses();
+
     /** Returns whether each live node other than that at {@code address}, if any, refuses the client's credentials. */
     boolean isDeniedByAllExcept(String address);
 

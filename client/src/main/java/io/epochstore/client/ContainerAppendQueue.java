@@ -78,6 +78,7 @@ final class ContainerAppendQueue {
 
     void addAppend(PendingAppend append) {
         append.enqueueNanos = pipeline.getLoop().nanoTime();
+        append.startTimeout(append.enqueueNanos);
         unsent.add(append);
         if (unsent.size() == 1) {
             requestSend();
@@ -158,11 +159,11 @@ final class ContainerAppendQueue {
         }
     }
 
-    /** Fails the writer of each append that has been in this queue for longer than {@code timeout}. */
+    /** Fails the writer of each append in this queue whose {@code timeout} has elapsed. */
     void expireAppends(Duration timeout, long nowNanos) {
         long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
         List<PendingAppend> expired = streamAppends()
-                .takeWhile(append -> nowNanos - append.enqueueNanos > timeoutNanos)
+                .filter(append -> append.hasTimedOut(timeoutNanos, nowNanos))
                 .toList();
         if (!expired.isEmpty()) {
             failWriters(

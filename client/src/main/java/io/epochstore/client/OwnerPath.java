@@ -10,10 +10,12 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +47,7 @@ final class OwnerPath {
     private final Map<Integer, ConnectionMonitor> monitors = new TreeMap<>();
     private final ProbeCall directProbe;
     private final ProbeCall relayProbe;
+    private final ProbeCall unwatchedRelayProbe;
     private final ProbeCall report;
 
     /** Calls that were denied access. They fail permanently, unless the owner refuses credentials that another node accepts. */
@@ -55,6 +58,7 @@ final class OwnerPath {
     private int idleTicks;
     private int probeTimeoutCount;
     private int peerIndex;
+    private int unwatchedPeerIndex;
     private boolean callFailed;
 
     /** Why the last direct probe failed, or null if it did not. */
@@ -68,8 +72,10 @@ final class OwnerPath {
         this.cluster = cluster;
         this.address = address;
         this.peerIndex = dispatcher.getLoop().getRandom().nextInt();
+        this.unwatchedPeerIndex = peerIndex;
         this.directProbe = new ProbeCall(dispatcher, PROBE_TIMEOUT);
         this.relayProbe = new ProbeCall(dispatcher, PROBE_TIMEOUT);
+        this.unwatchedRelayProbe = new ProbeCall(dispatcher, PROBE_TIMEOUT);
         this.report = new ProbeCall(dispatcher, PROBE_TIMEOUT);
     }
 
@@ -98,7 +104,8 @@ final class OwnerPath {
             tickTimer.cancel();
             tickTimer = null;
         }
-        List.of(directProbe, relayProbe, report).forEach(ProbeCall::cancel);
+        directProbe.cancel();
+        cancelPeerCalls();
         monitors.values().forEach(ConnectionMonitor::cancelPing);
     }
 
@@ -138,6 +145,7 @@ final class OwnerPath {
         idleTicks = awaited ? 0 : Math.min(idleTicks + 1, MAX_IDLE_TICKS);
         if (idleTicks == MAX_IDLE_TICKS) {
             cause = null;
+            cancelPeerCalls();
             if (monitors.values().stream().noneMatch(ConnectionMonitor::hasCalls)) {
                 stopMonitoring();
             }
@@ -169,7 +177,7 @@ final class OwnerPath {
             // A denial by the relay, or from before the owner learned the credentials, does not recur.
             resolveDenials(/* permanent= */ relay == null && cause == null);
             cause = null;
-            relayProbe.cancel();
+            cancelPeerCalls();
             usePath(null);
             return;
         }
@@ -193,35 +201,72 @@ final class OwnerPath {
             resolveDenials(/* permanent= */ cluster.isDeniedByAllExcept(address));
             return;
         }
-        var peer = new Connection(peers.get(Math.floorMod(peerIndex, peers.size())), Connection.SHARED_INDEX);
+        sendReport(nodeId.get(), peers.get(Math.floorMod(peerIndex, peers.size())), new HashSet<>());
+    }
+
+    /** After a denial, all other nodes get the report in turn until one accepts it. {@code failedPeers} did not. */
+    private void sendReport(String nodeId, String peer, Set<String> failedPeers) {
+        ReportUnusableNodeRequest request = ReportUnusableNodeRequest.newBuilder()
+                .setNodeId(nodeId)
+                .setCause(Objects.requireNonNull(cause))
+                .build();
         report.sendRequest(
-                new CallTarget(peer, null),
+                CallTarget.ofNode(peer, Connection.SHARED_INDEX),
                 RoutingServiceGrpc.getReportUnusableNodeMethod(),
-                ReportUnusableNodeRequest.newBuilder()
-                        .setNodeId(nodeId.get())
-                        .setCause(cause)
-                        .build(),
-                code -> onReportResult(new CallTarget(peer, nodeId.get()), code));
+                request,
+                code -> onReportResult(nodeId, peer, failedPeers, code));
     }
 
-    private void onReportResult(CallTarget candidate, Status.Code code) {
-        if (!ProbeCall.isAccepted(code)) {
-            peerIndex++;
-            resolveDenials(/* permanent= */ ProbeCall.isDenied(code));
-        } else if (cause != null && isFailing() && !relayProbe.isPending()) {
-            relayProbe.sendPing(candidate, result -> onRelayProbeResult(candidate, result));
+    private void onReportResult(String nodeId, String peer, Set<String> failedPeers, Status.Code code) {
+        List<String> otherPeers = cluster.getLiveAddresses().stream()
+                .filter(node -> !node.equals(address) && !node.equals(peer) && !failedPeers.contains(node))
+                .toList();
+        if (ProbeCall.isAccepted(code)) {
+            probeRelay(relayProbe, peer, nodeId, () -> onRelayProbeFailure(nodeId));
+            return;
         }
-    }
-
-    private void onRelayProbeResult(CallTarget candidate, Status.Code code) {
-        if (code == Status.Code.OK) {
-            resolveDenials(/* permanent= */ candidate.equals(relay));
-            usePath(candidate);
+        boolean denied = ProbeCall.isDenied(code) || !failedPeers.isEmpty();
+        if (denied && !otherPeers.isEmpty()) {
+            failedPeers.add(peer);
+            sendReport(nodeId, otherPeers.get(0), failedPeers);
         } else {
             peerIndex++;
-            resolveDenials(/* permanent= */ false);
-            cluster.abandonTentativeRoutes(address);
+            resolveDenials(/* permanent= */ denied);
         }
+    }
+
+    private void probeRelay(ProbeCall probe, String peer, String nodeId, Runnable failureListener) {
+        if (!isFailing() || probe.isPending()) {
+            return;
+        }
+        var candidate = new CallTarget(new Connection(peer, Connection.SHARED_INDEX), nodeId);
+        probe.sendPing(candidate, code -> {
+            if (code != Status.Code.OK) {
+                failureListener.run();
+                return;
+            }
+            cancelPeerCalls();
+            resolveDenials(/* permanent= */ candidate.equals(relay));
+            usePath(candidate);
+        });
+    }
+
+    private void onRelayProbeFailure(String nodeId) {
+        peerIndex++;
+        resolveDenials(/* permanent= */ false);
+        cluster.abandonTentativeRoutes(address);
+        // The reports rotate over the responsive nodes only, all of which may be partitioned from the owner.
+        List<String> unwatchedPeers = cluster.getLiveAddresses().stream()
+                .filter(node -> !node.equals(address) && !cluster.getResponsiveAddresses().contains(node))
+                .toList();
+        if (!unwatchedPeers.isEmpty()) {
+            String peer = unwatchedPeers.get(Math.floorMod(unwatchedPeerIndex, unwatchedPeers.size()));
+            probeRelay(unwatchedRelayProbe, peer, nodeId, () -> unwatchedPeerIndex++);
+        }
+    }
+
+    private void cancelPeerCalls() {
+        List.of(report, relayProbe, unwatchedRelayProbe).forEach(ProbeCall::cancel);
     }
 
     /** Moves all calls to the path on which a probe has just succeeded. They end as if their connection had failed. */

@@ -23,6 +23,9 @@ final class PendingAppend {
     /** The number of attempts that were sent and not definitely refused. */
     int ambiguousAttemptCount;
 
+    private boolean timeoutStarted;
+    private long timeoutStartNanos;
+
     PendingAppend(
             WriterSession writer,
             long sequence,
@@ -45,6 +48,18 @@ final class PendingAppend {
         copy.ambiguousAttemptCount = ambiguousAttemptCount;
         payload = ByteString.EMPTY;
         return copy;
+    }
+
+    /** Starts the request timeout, unless it has started. */
+    void startTimeout(long nowNanos) {
+        if (!timeoutStarted) {
+            timeoutStarted = true;
+            timeoutStartNanos = nowNanos;
+        }
+    }
+
+    boolean hasTimedOut(long timeoutNanos, long nowNanos) {
+        return timeoutStarted && nowNanos - timeoutStartNanos > timeoutNanos;
     }
 
     boolean isResolved() {

@@ -104,6 +104,11 @@ final class RouteWatcher implements ClusterView {
     }
 
     @Override
+    public List<String> getLiveAddresses() {
+        return liveAddresses;
+    }
+
+    @Override
     public boolean isDeniedByAllExcept(String address) {
         return liveAddresses.stream().allMatch(node -> node.equals(address) || denyingAddresses.contains(node));
     }

@@ -29,6 +29,7 @@ public final class SegmentWriter implements AutoCloseable {
 
     // Guarded by this.
     private long nextSequence;
+    private CompletableFuture<?> lastResult = CompletableFuture.completedFuture(null);
     private boolean closed;
 
     /** Why an append got no buffer memory. It fails all later appends, but lets the earlier ones finish. */
@@ -112,7 +113,8 @@ public final class SegmentWriter implements AutoCloseable {
     }
 
     /**
-     * Blocks until all earlier appends are durable, and the callbacks of their futures have run.
+     * Blocks until all earlier appends are durable and their futures have completed. The callbacks of the last one may
+     * still be running.
      *
      * @throws EpochstoreException the failure of the first append that failed, or {@link OutcomeUnknownException} if the
      *     thread is interrupted
@@ -120,12 +122,14 @@ public final class SegmentWriter implements AutoCloseable {
      */
     public void flush() {
         long lastSequence;
+        CompletableFuture<?> awaitedResult;
         EpochstoreException laterFailure;
         synchronized (this) {
             lastSequence = nextSequence - 1;
+            awaitedResult = lastResult;
             laterFailure = admissionFailure;
         }
-        session.awaitDelivery(lastSequence);
+        session.awaitDelivery(lastSequence, awaitedResult);
         if (laterFailure != null) {
             throw laterFailure.createCopy();
         }
@@ -181,6 +185,7 @@ public final class SegmentWriter implements AutoCloseable {
             }
             var result = new CallbackFuture<AppendResult>(pipeline.getLoop().getCallbacks());
             pipeline.submitAppend(new PendingAppend(session, nextSequence++, expectedOffset, payload, crc32c, result));
+            lastResult = result;
             return result;
         }
     }

@@ -25,14 +25,8 @@ import java.util.concurrent.CompletableFuture;
  * share a token, which marks the second as a retry of the first.
  */
 final class WriterOpener {
-    /** One retryable item repeats the whole batch. That is harmless, because its token makes it idempotent. */
-    private static final UnaryMethod<OpenWriterRequest, OpenWriterResponse> OPEN_WRITER = UnaryMethod.ofMutation(
-            SegmentServiceGrpc.getOpenWriterMethod(),
-            response -> response.getRepliesList().stream()
-                    .map(OpenWriterReply::getError)
-                    .filter(Errors::isRetryable)
-                    .findFirst()
-                    .orElse(ErrorDetail.getDefaultInstance()));
+    private static final UnaryMethod<OpenWriterRequest, OpenWriterResponse> OPEN_WRITER =
+            UnaryMethod.ofMutation(SegmentServiceGrpc.getOpenWriterMethod(), WriterOpener::getBatchError);
 
     private final CallDispatcher dispatcher;
     private final EventLoop loop;
@@ -120,19 +114,30 @@ final class WriterOpener {
                 });
     }
 
+    /** Returns the error that repeats the whole batch, which its token makes idempotent, or else the default instance. */
+    private static ErrorDetail getBatchError(OpenWriterResponse response) {
+        List<ErrorDetail> errors = Lists.transform(response.getRepliesList(), OpenWriterReply::getError);
+        return errors.stream()
+                .filter(error -> error.getReason() == ErrorReason.OUTCOME_UNKNOWN)
+                .findFirst()
+                .orElse(errors.stream().allMatch(Errors::isRetryable) ? errors.get(0) : ErrorDetail.getDefaultInstance());
+    }
+
     /** An item names the generation that it fences, so its delayed copy cannot fence a later one. */
     private void applyResponse(List<PendingOpen> batch, OpenWriterResponse response, Duration remainingTime) {
-        List<PendingOpen> mismatched = new ArrayList<>();
+        List<PendingOpen> retries = new ArrayList<>();
         for (int index = 0; index < batch.size(); index++) {
             OpenWriterReply reply = response.getReplies(index);
             if (reply.getError().getReason() == ErrorReason.VERSION_MISMATCH) {
-                mismatched.add(batch.get(index).withVersion(reply.getError().getCurrentVersion()));
+                retries.add(batch.get(index).withVersion(reply.getError().getCurrentVersion()));
+            } else if (Errors.isRetryable(reply.getError())) {
+                retries.add(batch.get(index));
             } else {
                 batch.get(index).completeResult(reply);
             }
         }
-        if (!mismatched.isEmpty()) {
-            sendBatch(mismatched, remainingTime);
+        if (!retries.isEmpty()) {
+            sendBatch(retries, remainingTime);
         }
     }
 

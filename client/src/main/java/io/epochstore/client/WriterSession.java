@@ -67,8 +67,8 @@ final class WriterSession {
 
     private @Nullable Queue<DeliveryWaiter> deliveryWaiters;
 
-    /** The last sequence whose success has reached the callback thread. Confined to that thread. */
-    private long deliveringSequence;
+    /** The last sequence whose result has reached the callback thread. */
+    private volatile long deliveringSequence;
 
     /**
      * The last sequence whose future has completed and run its dependent actions. Only those offsets may be dropped by
@@ -97,14 +97,25 @@ final class WriterSession {
         return failure;
     }
 
-    /** Blocks until the results up to {@code sequence} are delivered, and throws the first failure. Thread-safe. */
-    void awaitDelivery(long sequence) {
+    /**
+     * Blocks until the results up to {@code sequence} are delivered, and throws the first failure. Thread-safe.
+     *
+     * @param lastResult the future of that sequence. Its callbacks are not awaited, since they may need a lock of the caller
+     */
+    void awaitDelivery(long sequence, CompletableFuture<?> lastResult) {
         EventLoop loop = pipeline.getLoop();
         if (loop.getCallbacks().isCallbackThread()) {
             checkState(deliveringSequence >= sequence || failure != null, "flush would block the callback thread");
         } else if (deliveredSequence < sequence) {
             var waiter = new DeliveryWaiter(sequence, new CompletableFuture<>());
-            loop.execute(() -> addDeliveryWaiter(waiter));
+            var unused = lastResult.whenComplete((result, exception) -> {
+                if (deliveringSequence >= sequence) {
+                    waiter.delivery().complete(null);
+                } else {
+                    // The application has completed the future.
+                    loop.execute(() -> addDeliveryWaiter(waiter));
+                }
+            });
             try {
                 loop.awaitResult(waiter.delivery());
             } catch (UnavailableException interrupt) {
@@ -117,13 +128,17 @@ final class WriterSession {
         }
     }
 
-    void addAppend(PendingAppend append) {
+    void addAppend(PendingAppend append, long nowNanos) {
         Failure current = failure;
         if (current != null) {
             rejectAppend(append, current.cause());
             return;
         }
         backlog.add(append);
+        // A longer backlog is backpressure, which must not fail a writer whose appends are being acknowledged.
+        if (append.sequence - acknowledgedSequence <= ProtocolLimits.MAX_UNACKNOWLEDGED_APPENDS) {
+            append.startTimeout(nowNanos);
+        }
         if (!active) {
             active = true;
             pipeline.addActiveWriter(this);
@@ -285,7 +300,10 @@ final class WriterSession {
     }
 
     private void rejectAppend(PendingAppend append, EpochstoreException exception) {
-        resolveAppend(append, () -> append.result.completeExceptionally(exception));
+        resolveAppend(append, () -> {
+            deliveringSequence = append.sequence;
+            append.result.completeExceptionally(exception);
+        });
     }
 
     private void resolveAppend(PendingAppend append, Runnable completion) {

@@ -50,6 +50,30 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         assertRefused(flush, ErrorReason.SEGMENT_SEALED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flushReturnsWhileCallbackOfLastAppendIsBlocked(boolean refused) throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var release = new CompletableFuture<Void>();
+        var result = writer.append(PAYLOAD);
+        var callback = result.handle((value, failure) -> release.join());
+        var flush = startBlockingCall(writer::flush);
+
+        if (refused) {
+            nodeA.takeAppend().refuse(ErrorReason.SEGMENT_SEALED);
+            assertRefused(flush, ErrorReason.SEGMENT_SEALED);
+            assertThatThrownBy(writer::close).isInstanceOf(RequestRefusedException.class);
+        } else {
+            nodeA.takeAppend().acknowledge(0);
+            flush.join();
+            writer.close();
+        }
+
+        assertThat(result).isDone();
+        release.complete(null);
+        callback.join();
+    }
+
     @Test
     void failureOfFlushSurvivesTheFailureOfClose() throws Exception {
         SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);

@@ -7,11 +7,15 @@ import com.google.protobuf.ByteString;
 import io.epochstore.client.ScriptedNode.ReceivedAppend;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.OpenWriterReply;
+import io.epochstore.protocol.v1.OpenWriterResponse;
 import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionEvent;
+import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +124,57 @@ class FailureIsolationTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void refusalOfOneOpenDoesNotAffectTheOthersOfItsBatch() throws Exception {
+        reconnectClient(createConfig().setLinger(Duration.ofMillis(500)));
+        var refused = client.openWriter(SEGMENT_ID);
+        var applied = client.openWriter(SEGMENT_ID);
+
+        nodeA.opens
+                .take()
+                .complete(OpenWriterResponse.newBuilder()
+                        .addReplies(createOpenRefusal(ErrorReason.OVERLOADED))
+                        .addReplies(OpenWriterReply.newBuilder().setLastSequence(3))
+                        .build());
+
+        assertThat(acceptOpen(nodeA, 5)).isOne();
+        assertThat(applied.join().getLastSequenceAtOpen()).isEqualTo(3);
+        assertThat(refused.join().getLastSequenceAtOpen()).isEqualTo(5);
+    }
+
+    @Test
+    void definiteRefusalOfOneOpenDoesNotHideUnknownOutcomeOfAnother() throws Exception {
+        reconnectClient(createConfig().setLinger(Duration.ofMillis(500)));
+        var results = List.of(client.openWriter(SEGMENT_ID), client.openWriter(SEGMENT_ID));
+        var open = nodeA.opens.take();
+
+        open.complete(OpenWriterResponse.newBuilder()
+                .addReplies(createOpenRefusal(ErrorReason.NOT_OWNER))
+                .addReplies(createOpenRefusal(ErrorReason.OUTCOME_UNKNOWN))
+                .build());
+        nodeA.opens.take().fail(Status.PERMISSION_DENIED);
+
+        assertFailed(results.get(1), OutcomeUnknownException.class);
+    }
+
+    @Test
+    void timeoutOfAppendIncludesItsWaitForResends() throws Exception {
+        reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(3)));
+        SegmentWriter otherWriter = openWriter(nodeB, CONTAINER_1_SEGMENT_ID);
+        var resumed = client.resumeWriter(SEGMENT_ID, UUID.randomUUID(), 1);
+        acceptOpen(nodeA, 1);
+        var delayed = submitAppends(resumed.join(), 2).get(1);
+        ReceivedAppend resend = nodeA.takeAppend();
+        Thread.sleep(700);
+        var delayedEndedFirst = otherWriter.append(PAYLOAD).handle((result, failure) -> delayed.isDone());
+        Thread.sleep(700);
+
+        resend.acknowledge(0);
+
+        assertThat(delayedEndedFirst.join()).isTrue();
+        assertThatThrownBy(delayed::join).hasMessageContaining("timed out");
+    }
+
+    @Test
     void persistentReadErrorFailsWriterWithItsReason() throws Exception {
         reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(2)));
         var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
@@ -142,6 +197,12 @@ class FailureIsolationTest extends ScriptedClusterFixture {
                         .setOffset(1));
 
         assertRefused(result, ErrorReason.DATA_CORRUPTED);
+    }
+
+    private static OpenWriterReply createOpenRefusal(ErrorReason reason) {
+        return OpenWriterReply.newBuilder()
+                .setError(Errors.createError(reason, "injected"))
+                .build();
     }
 
     @SuppressWarnings("unchecked") // The erased cast is what bypasses the compiler's check.

@@ -73,6 +73,25 @@ class OwnerPathTest extends ScriptedClusterFixture {
         assertRefused(truncation, ErrorReason.ACCESS_DENIED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forwardsCallsThroughUnwatchedNode(boolean watchedNodesDeny) throws Exception {
+        try (var firstWatched = new ScriptedNode("cluster");
+                var secondWatched = new ScriptedNode("cluster")) {
+            List<ScriptedNode> watchedNodes = List.of(firstWatched, secondWatched);
+            nodes = List.of(firstWatched, secondWatched, nodeA, nodeC);
+            watchedNodes.forEach(node -> nodes.forEach(node::addMember));
+            publishRoute(nodeC.createRoute(0, 2, true));
+            reconnectClient(new ClientConfig(List.of(firstWatched.getAddress(), secondWatched.getAddress())));
+            SegmentWriter writer = openWriter(nodeC, SEGMENT_ID);
+
+            nodeC.callStatus = Status.UNAUTHENTICATED;
+            watchedNodes.forEach(node -> node.callStatus = watchedNodesDeny ? Status.UNAUTHENTICATED : Status.OK);
+
+            assertAppendArrives(writer, nodeA);
+        }
+    }
+
     @Test
     void denialIsPermanentIfEveryNodeRefusesTheCredentials() throws Exception {
         openWriterAt(nodeC.getAddress());

@@ -46,7 +46,7 @@ abstract class ScriptedClusterFixture {
     ScriptedNode nodeA;
     ScriptedNode nodeB;
     ScriptedNode nodeC;
-    List<ScriptedNode> nodes;
+    volatile List<ScriptedNode> nodes;
     EpochstoreClient client;
 
     @BeforeEach

@@ -31,6 +31,7 @@ final class InputAppender {
     private final CompletableFuture<Void> submission = new CompletableFuture<>();
 
     private long submittedBytes;
+    private volatile CompletableFuture<?> lastCallback = CompletableFuture.completedFuture(null);
 
     /** If {@code expectedOffset} is set, the input must be stored contiguously from that offset. */
     InputAppender(SegmentWriter writer, @Nullable Long expectedOffset) {
@@ -86,7 +87,7 @@ final class InputAppender {
                 ? writer.append(payload)
                 : writer.appendAt(expectedOffset + submittedBytes, payload);
         submittedBytes += sizeBytes;
-        var _ = append.whenComplete((result, failure) -> {
+        lastCallback = append.whenComplete((result, failure) -> {
             if (failure == null) {
                 firstOffset.accumulateAndGet(result.offset(), Math::min);
                 acknowledgedBytes.addAndGet(sizeBytes);
@@ -106,6 +107,7 @@ final class InputAppender {
         } catch (EpochstoreException failure) {
             throw createFailure(failure);
         }
+        lastCallback.exceptionally(_ -> null).join();
         return new Summary(acknowledgedBytes.get() == 0 ? null : firstOffset.get(), acknowledgedBytes.get());
     }
 
