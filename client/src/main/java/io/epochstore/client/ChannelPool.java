@@ -142,10 +142,13 @@ final class ChannelPool implements AutoCloseable {
 
     @VisibleForTesting
     NettyChannelBuilder configureChannel(String nodeAddress) {
-        return NettyChannelBuilder.forTarget(NodeAddresses.toTarget(nodeAddress), credentials)
-                .directExecutor()
+        NettyChannelBuilder builder = NettyChannelBuilder.forTarget(NodeAddresses.toTarget(nodeAddress), credentials);
+        if (proxy != null) {
+            ProxyDetector detector = createProxyDetector(proxy);
+            builder.proxyDetector(detector).setNameResolverArg(NodeAddresses.CONFIGURED_PROXY, detector);
+        }
+        return builder.directExecutor()
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .proxyDetector(proxy == null ? null : createProxyDetector(proxy))
                 .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, SOCKET_WRITE_BYTES)
                 .withOption(
                         ChannelOption.RECVBUF_ALLOCATOR,

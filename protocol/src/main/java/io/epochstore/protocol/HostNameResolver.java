@@ -7,6 +7,7 @@ import io.grpc.EquivalentAddressGroup;
 import io.grpc.NameResolver;
 import io.grpc.NameResolverProvider;
 import io.grpc.NameResolverRegistry;
+import io.grpc.ProxyDetector;
 import io.grpc.Status;
 import io.grpc.StatusOr;
 import java.io.IOException;
@@ -70,9 +71,13 @@ final class HostNameResolver extends NameResolver {
         listener = null;
     }
 
-    /** Uses no proxy: for a host name with an underscore, gRPC's detector only logs a stack trace. */
     private StatusOr<List<EquivalentAddressGroup>> resolveAddress() {
         try {
+            ProxyDetector proxyDetector = arguments.getArg(NodeAddresses.CONFIGURED_PROXY);
+            if (proxyDetector != null) {
+                return StatusOr.fromValue(List.of(new EquivalentAddressGroup(proxyDetector.proxyFor(
+                        InetSocketAddress.createUnresolved(address.getHost(), address.getPort())))));
+            }
             return StatusOr.fromValue(Stream.of(InetAddress.getAllByName(address.getHost()))
                     .map(host -> new EquivalentAddressGroup(new InetSocketAddress(host, address.getPort())))
                     .toList());
