@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /**
  * Opens writers in one batch per container and linger interval. Its state is confined to the event loop.
@@ -53,7 +56,7 @@ final class WriterOpener {
                 .setWriterIdHigh(writerId.getMostSignificantBits())
                 .setWriterIdLow(writerId.getLeastSignificantBits())
                 .build();
-        var pending = new PendingOpen(item, new CompletableFuture<>());
+        var pending = new PendingOpen(item, new CompletableFuture<>(), /* possiblyApplied= */ false);
         loop.execute(() -> startOpen(new WriterKey(segmentId, writerId), pending));
         return pending.result();
     }
@@ -127,13 +130,14 @@ final class WriterOpener {
     private void applyResponse(List<PendingOpen> batch, OpenWriterResponse response, Duration remainingTime) {
         List<PendingOpen> retries = new ArrayList<>();
         for (int index = 0; index < batch.size(); index++) {
+            PendingOpen pending = batch.get(index);
             OpenWriterReply reply = response.getReplies(index);
             if (reply.getError().getReason() == ErrorReason.VERSION_MISMATCH) {
-                retries.add(batch.get(index).withVersion(reply.getError().getCurrentVersion()));
+                retries.add(pending.withVersion(reply.getError().getCurrentVersion()));
             } else if (Errors.isRetryable(reply.getError())) {
-                retries.add(batch.get(index));
+                retries.add(pending.withVersion(pending.item().getExpectedVersion()));
             } else {
-                batch.get(index).completeResult(reply);
+                pending.completeResult(reply);
             }
         }
         if (!retries.isEmpty()) {
@@ -147,25 +151,35 @@ final class WriterOpener {
     }
 
     private static void failOpens(List<PendingOpen> batch, Throwable failure) {
-        batch.forEach(pending -> pending.result().completeExceptionally(failure));
+        Throwable cause = failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
+        batch.forEach(pending -> pending.failResult(cause, pending.possiblyApplied()));
     }
 
     private record WriterKey(long segmentId, UUID writerId) {}
 
-    private record PendingOpen(OpenWriterItem item, CompletableFuture<OpenWriterReply> result) {
+    /** {@code possiblyApplied} states that an attempt in an earlier batch may have fenced a generation. */
+    private record PendingOpen(OpenWriterItem item, CompletableFuture<OpenWriterReply> result, boolean possiblyApplied) {
         PendingOpen withVersion(long expectedVersion) {
-            return new PendingOpen(
-                    item.toBuilder().setExpectedVersion(expectedVersion).build(), result);
+            return new PendingOpen(item.toBuilder().setExpectedVersion(expectedVersion).build(), result, mayHaveFenced());
+        }
+
+        /** A reply describes only the last attempt of its batch. Version 0 fences nothing. */
+        boolean mayHaveFenced() {
+            return possiblyApplied || item.getExpectedVersion() != 0;
         }
 
         void completeResult(OpenWriterReply reply) {
+            ErrorDetail error = reply.getError();
             if (reply.hasError()) {
-                var refusal = new RequestRefusedException(reply.getError());
-                result.completeExceptionally(
-                        Errors.isAmbiguous(reply.getError()) ? new OutcomeUnknownException(refusal) : refusal);
+                failResult(new RequestRefusedException(error), Errors.isAmbiguous(error) || (mayHaveFenced() && !Errors.isConclusive(error)));
             } else {
                 result.complete(reply);
             }
+        }
+
+        void failResult(Throwable failure, boolean outcomeUnknown) {
+            boolean definite = failure instanceof RequestRefusedException || failure instanceof UnavailableException;
+            result.completeExceptionally(outcomeUnknown && definite ? new OutcomeUnknownException((EpochstoreException) failure) : failure);
         }
     }
 }

@@ -156,6 +156,27 @@ class FailureIsolationTest extends ScriptedClusterFixture {
         assertFailed(results.get(1), OutcomeUnknownException.class);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"DATA_CORRUPTED", "OVERLOADED"})
+    void openThatMayHaveFencedHasUnknownOutcome(ErrorReason reason) throws Exception {
+        reconnectClient(createConfig().setLinger(Duration.ofMillis(500)));
+        var results = List.of(client.openWriter(SEGMENT_ID), client.openWriter(SEGMENT_ID));
+        var mismatch = OpenWriterReply.newBuilder()
+                .setError(ErrorDetail.newBuilder().setReason(ErrorReason.VERSION_MISMATCH).setCurrentVersion(7));
+        nodeA.opens.take().complete(OpenWriterResponse.newBuilder().addReplies(mismatch).addReplies(mismatch).build());
+        nodeA.opens.take().fail(Status.UNAVAILABLE);
+
+        nodeA.opens.take().complete(OpenWriterResponse.newBuilder()
+                .addReplies(createOpenRefusal(reason))
+                .addReplies(OpenWriterReply.getDefaultInstance())
+                .build());
+        if (reason == ErrorReason.OVERLOADED) {
+            nodeA.opens.take().fail(Status.PERMISSION_DENIED);
+        }
+
+        assertFailed(results.get(0), OutcomeUnknownException.class);
+    }
+
     @Test
     void timeoutOfAppendIncludesItsWaitForResends() throws Exception {
         reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(3)));
