@@ -257,7 +257,8 @@ final class OwnerPath {
         cluster.abandonTentativeRoutes(address);
         // The reports rotate over the responsive nodes only, all of which may be partitioned from the owner.
         List<String> unwatchedPeers = cluster.getLiveAddresses().stream()
-                .filter(node -> !node.equals(address) && !cluster.getResponsiveAddresses().contains(node))
+                .filter(node -> !node.equals(address)
+                        && !cluster.getResponsiveAddresses().contains(node))
                 .toList();
         if (!unwatchedPeers.isEmpty()) {
             String peer = unwatchedPeers.get(Math.floorMod(unwatchedPeerIndex, unwatchedPeers.size()));

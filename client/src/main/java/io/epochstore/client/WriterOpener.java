@@ -123,7 +123,10 @@ final class WriterOpener {
         return errors.stream()
                 .filter(error -> error.getReason() == ErrorReason.OUTCOME_UNKNOWN)
                 .findFirst()
-                .orElse(errors.stream().allMatch(Errors::isRetryable) ? errors.get(0) : ErrorDetail.getDefaultInstance());
+                .orElse(
+                        errors.stream().allMatch(Errors::isRetryable)
+                                ? errors.get(0)
+                                : ErrorDetail.getDefaultInstance());
     }
 
     /** An item names the generation that it fences, so its delayed copy cannot fence a later one. */
@@ -158,9 +161,11 @@ final class WriterOpener {
     private record WriterKey(long segmentId, UUID writerId) {}
 
     /** {@code possiblyApplied} states that an attempt in an earlier batch may have fenced a generation. */
-    private record PendingOpen(OpenWriterItem item, CompletableFuture<OpenWriterReply> result, boolean possiblyApplied) {
+    private record PendingOpen(
+            OpenWriterItem item, CompletableFuture<OpenWriterReply> result, boolean possiblyApplied) {
         PendingOpen withVersion(long expectedVersion) {
-            return new PendingOpen(item.toBuilder().setExpectedVersion(expectedVersion).build(), result, mayHaveFenced());
+            return new PendingOpen(
+                    item.toBuilder().setExpectedVersion(expectedVersion).build(), result, mayHaveFenced());
         }
 
         /** A reply describes only the last attempt of its batch. Version 0 fences nothing. */
@@ -171,7 +176,9 @@ final class WriterOpener {
         void completeResult(OpenWriterReply reply) {
             ErrorDetail error = reply.getError();
             if (reply.hasError()) {
-                failResult(new RequestRefusedException(error), Errors.isAmbiguous(error) || (mayHaveFenced() && !Errors.isConclusive(error)));
+                failResult(
+                        new RequestRefusedException(error),
+                        Errors.isAmbiguous(error) || (mayHaveFenced() && !Errors.isConclusive(error)));
             } else {
                 result.complete(reply);
             }
@@ -179,7 +186,8 @@ final class WriterOpener {
 
         void failResult(Throwable failure, boolean outcomeUnknown) {
             boolean definite = failure instanceof RequestRefusedException || failure instanceof UnavailableException;
-            result.completeExceptionally(outcomeUnknown && definite ? new OutcomeUnknownException((EpochstoreException) failure) : failure);
+            result.completeExceptionally(
+                    outcomeUnknown && definite ? new OutcomeUnknownException((EpochstoreException) failure) : failure);
         }
     }
 }

@@ -162,14 +162,23 @@ class FailureIsolationTest extends ScriptedClusterFixture {
         reconnectClient(createConfig().setLinger(Duration.ofMillis(500)));
         var results = List.of(client.openWriter(SEGMENT_ID), client.openWriter(SEGMENT_ID));
         var mismatch = OpenWriterReply.newBuilder()
-                .setError(ErrorDetail.newBuilder().setReason(ErrorReason.VERSION_MISMATCH).setCurrentVersion(7));
-        nodeA.opens.take().complete(OpenWriterResponse.newBuilder().addReplies(mismatch).addReplies(mismatch).build());
+                .setError(ErrorDetail.newBuilder()
+                        .setReason(ErrorReason.VERSION_MISMATCH)
+                        .setCurrentVersion(7));
+        nodeA.opens
+                .take()
+                .complete(OpenWriterResponse.newBuilder()
+                        .addReplies(mismatch)
+                        .addReplies(mismatch)
+                        .build());
         nodeA.opens.take().fail(Status.UNAVAILABLE);
 
-        nodeA.opens.take().complete(OpenWriterResponse.newBuilder()
-                .addReplies(createOpenRefusal(reason))
-                .addReplies(OpenWriterReply.getDefaultInstance())
-                .build());
+        nodeA.opens
+                .take()
+                .complete(OpenWriterResponse.newBuilder()
+                        .addReplies(createOpenRefusal(reason))
+                        .addReplies(OpenWriterReply.getDefaultInstance())
+                        .build());
         if (reason == ErrorReason.OVERLOADED) {
             nodeA.opens.take().fail(Status.PERMISSION_DENIED);
         }

@@ -8,7 +8,8 @@ import java.net.URI;
 /** The {@code host:port} addresses of nodes. A host name may contain underscores, as those of Docker containers do. */
 public final class NodeAddresses {
     /** The proxy for a host name with an underscore, for which gRPC's default detector only logs a stack trace. */
-    public static final NameResolver.Args.Key<ProxyDetector> CONFIGURED_PROXY = NameResolver.Args.Key.create("configured-proxy");
+    public static final NameResolver.Args.Key<ProxyDetector> CONFIGURED_PROXY =
+            NameResolver.Args.Key.create("configured-proxy");
 
     private NodeAddresses() {}
 

@@ -1,0 +1,44 @@
+# Review of the client's public API
+
+The client was largely rewritten after 29861ca. This review compared its code with the promises of docs/java-client.md, docs/api.md and the Javadoc.
+
+## Method
+
+A program with 21 threads used four real nodes for 65 s, during 16 moves, two kills, two pauses and two periods in which one node's client
+address was silent. It closed, aborted and replaced its client throughout, with request timeouts of 1.5 s or 20 s and buffers of 60 kB or 64 MiB.
+
+| Promise | Calls that tested it |
+|---|---|
+| A segment holds a prefix of each writer's appends, once each, at the acknowledged offsets | Two threads on one writer, `tryAppend`, `appendAt`, races with `abort` and `close`, both kinds of writer removal |
+| A definite failure has no effect, and a normal `flush` means durable | Cancelled and caller-completed futures, interrupts, throwing and re-entrant callbacks |
+| A later opening fences an earlier one | Concurrent `openWriter` calls with one id |
+| A resend returns its original offset, and a different payload is refused | `resumeWriter` with both kinds of payload |
+| Reads include all earlier appends, and subscriptions skip nothing | Closed and interrupted streams, throwing listeners, rejecting executors, invalid offsets |
+| Every call gets a result, and a closed client leaves no thread | All of these, repeated metadata calls, and `close` from two threads or a callback |
+
+No run violated a promise; each stored at least 80,000 appends. With a client that ignored unanswered attempts and returned early from `flush`,
+the program reported 771 lost appends and 4,361 untrue refusals. It found none of the faults below, and ran only after the first fixes.
+
+## Findings
+
+| Fault | Found by | Fix |
+|---|---|---|
+| `flush` deadlocked under a lock that the last append's callback needs. The released client returns | Both clients against a real node | It waits for that append's future, and not for its callbacks |
+| `openWriter` could report "no effect" after it had fenced a writer: one item's error stood for the whole batch, and an item's refusal ignored unanswered attempts | Reading | Only refused items are repeated, and each records whether it may have fenced |
+| `setProxy` was ignored for a host name with an underscore | `ProxyTest` | The resolver receives the configured proxy |
+| Denials by two nodes failed a writer although a third accepted the credentials | Reading | After a denial, all other nodes are asked |
+| Appends stalled for 19 s because only the two watched nodes could be relays | Simulation | A second probe rotates over the other nodes |
+| An append failed after twice the request timeout | Simulation | The timeout includes the wait for resends or for a bulk connection |
+
+The first fix of `openWriter` moved a refused item to a new batch, and so lost the record of its unanswered attempts. A second reading found that.
+
+## Rejected changes
+
+| Change | Why not |
+|---|---|
+| `flush` returns as soon as the appends are durable | Programs rely on completed futures afterwards. So a lock that an earlier append's callback needs still deadlocks, as in the released client |
+| Start every append's timeout at its submission | A writer with a long backlog would fail while its appends are being acknowledged |
+| Rotate the reports over all nodes | Each unreachable node would suspend the reports for 2 s or more |
+| Retry `DATA_CORRUPTED` in reads, subscriptions and `openWriter` | The node has already reread the object, the refusal is true, and the caller can repeat the call. Real damage would be reported after two minutes, and to a subscription never |
+
+`client.close()` under a lock that a callback needs waits for the request timeout. That follows from its promise to return after the callbacks.
