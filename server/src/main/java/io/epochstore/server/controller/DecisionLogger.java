@@ -66,7 +66,9 @@ final class DecisionLogger {
     }
 
     private static void logDuplicate(Member member, Assignment previous, Assignment next) {
+        // A process at the same address is a predecessor whose failure is not confirmed yet.
         findLiveDuplicate(member, next)
+                .filter(live -> !live.getPeerAddress().equals(member.getPeerAddress()))
                 .filter(_ -> findLiveDuplicate(member, previous).isEmpty())
                 .ifPresent(live -> LOG.warn(
                         "Two processes have the node id {}. The one at {} serves nothing while the one at {} is live",
