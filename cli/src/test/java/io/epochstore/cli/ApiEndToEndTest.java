@@ -277,7 +277,8 @@ class ApiEndToEndTest {
     @Test
     void refusesInvalidAdministrativeRequests() {
         assertRefused(client.getAdmin().moveContainer(0, "absent"), ErrorReason.NODE_NOT_FOUND);
-        assertRefused(client.getAdmin().drainNode("../absent"), ErrorReason.NODE_NOT_FOUND);
+        assertRefused(client.getAdmin().drainNode("absent"), ErrorReason.NODE_NOT_FOUND);
+        assertRefused(client.getAdmin().drainNode("../absent"), ErrorReason.INVALID_ARGUMENT);
         assertRefused(
                 client.getAdmin().moveContainer(RunningCluster.CONTAINER_COUNT, "node-0"),
                 ErrorReason.INVALID_ARGUMENT);
