@@ -88,7 +88,7 @@ final class MembershipPolicy {
                 .thenComparing(entry -> !entry.getDraining())
                 .thenComparing(MemberEntry::getLive);
         Map<String, MemberEntry> liveEntries = new HashMap<>();
-        boolean hearsHalf = cluster.hearsHalfOfMembers();
+        boolean hearsHalf = cluster.hearsHalfOfPeers();
         entries.stream()
                 .filter(entry -> !cluster.hasExited(entry.getMember()) && mayBeLive(entry, hearsHalf, cluster))
                 .forEach(entry -> liveEntries.merge(

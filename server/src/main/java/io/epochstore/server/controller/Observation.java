@@ -43,9 +43,9 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
                 .toList();
     }
 
-    /** Returns whether most live members seem to have failed, so that the fault is probably the observer's own. */
+    /** Returns whether most live peers seem to have failed, so that the fault is probably the observer's own. */
     boolean isInMinority() {
-        return isTrueOfMostMembers(PeerHealth::isFailed);
+        return isTrueOfMostPeers(PeerHealth::isFailed);
     }
 
     /** In a cluster of two members, the store is the only third party. */
@@ -63,8 +63,8 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
     }
 
     /** Unlike {@link #isInMinority}, this counts the members whose first heartbeat is not due yet as failed. */
-    boolean hearsHalfOfMembers() {
-        return !isTrueOfMostMembers(health -> !health.isAlive());
+    boolean hearsHalfOfPeers() {
+        return !isTrueOfMostPeers(health -> !health.isAlive());
     }
 
     /** Returns whether a live member has just read from and written to every bucket. */
@@ -90,11 +90,12 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
                                         other.getNodeId().equals(member.getNodeId()) && !other.equals(member)));
     }
 
-    private boolean isTrueOfMostMembers(Predicate<PeerHealth> predicate) {
+    /** A single peer is never a majority, since its failure says nothing about the observer. */
+    private boolean isTrueOfMostPeers(Predicate<PeerHealth> predicate) {
         List<PeerHealth> healths = view.getLiveMembers().stream()
-                .filter(entry -> !hasExited(entry.getMember()))
+                .filter(entry -> entry.getMember().getIncarnation() != self && !hasExited(entry.getMember()))
                 .map(this::getHealth)
                 .toList();
-        return 2 * healths.stream().filter(predicate).count() > healths.size();
+        return healths.stream().filter(predicate).count() > Math.max(1, healths.size() / 2);
     }
 }
