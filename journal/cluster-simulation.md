@@ -44,6 +44,7 @@ None lost or duplicated an append.
 | One node's refusal of a token was permanent while the routing watches reconnected | 24 of 400 such faults |
 | An append's time in its writer's backlog did not count toward its timeout | 3 of 5,000 |
 | A container that had been moved because its appends stopped, and then stalled, counted as stalling everywhere and stayed | 1 of 3,000 |
+| A controller that had lost three of five peers counted itself, found no minority, and failed them over | 1 of 6,000 |
 | A client tried only its two watched nodes as relays | 1 of 5,000 |
 
 ## Defects in the test

@@ -19,8 +19,11 @@ class ObservationTest {
             assignment.addMembersBuilder().setLive(true).getMemberBuilder().setIncarnation(member);
         }
         var alive = new PeerHealth.Alive(Heartbeat.getDefaultInstance());
-        var observation = new Observation(memberCount, new ClusterView(assignment.build(), 0, Map.of()),
-                member -> member <= failedCount ? PeerHealth.Missing.SILENT : alive, 0);
+        var observation = new Observation(
+                memberCount,
+                new ClusterView(assignment.build(), 0, Map.of()),
+                member -> member <= failedCount ? PeerHealth.Missing.SILENT : alive,
+                0);
 
         assertThat(observation.isInMinority()).isEqualTo(expected);
     }
