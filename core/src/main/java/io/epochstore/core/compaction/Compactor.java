@@ -4,8 +4,10 @@ import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.checkpoint.DurableVersion;
 import io.epochstore.core.compaction.CompactionPlanner.Mode;
 import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.PackKey;
 import io.epochstore.core.maintenance.MaintenanceContext;
 import io.epochstore.core.maintenance.MaintenanceLoop;
+import io.epochstore.core.metadata.PackRow;
 import io.epochstore.runtime.Parallel;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
@@ -14,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -64,12 +67,12 @@ public final class Compactor {
         context.host().checkpointNow();
         loop.runExclusively(() -> {
             rewriteLogExtents(Mode.ALL);
-            List<PackedSegment> segments = scanPacks();
+            List<PackedSegment> segments = scanPacks(Mode.ALL);
             // Fixed end offsets keep concurrent appends from prolonging the loop.
             Map<Long, Long> endOffsets =
                     segments.stream().collect(Collectors.toMap(PackedSegment::segmentId, PackedSegment::endOffset));
             while (runRound(segments, Mode.ALL)) {
-                segments = scanPacks().stream()
+                segments = scanPacks(Mode.ALL).stream()
                         .filter(segment -> segment.startOffset() < endOffsets.getOrDefault(segment.segmentId(), 0L))
                         .toList();
             }
@@ -83,7 +86,7 @@ public final class Compactor {
     private Duration compactDueSegments() {
         rewriteLogExtents(Mode.DUE);
         // The oldest are chosen, then ordered by id as in a pack, so that the GETs of one batch coalesce.
-        List<PackedSegment> segments = scanPacks().stream()
+        List<PackedSegment> segments = scanPacks(Mode.DUE).stream()
                 .filter(segment -> segment.needsCompaction(settings))
                 .sorted(Comparator.comparingLong(PackedSegment::ageMillis).reversed())
                 .limit(MAX_ROUND_SEGMENTS)
@@ -93,11 +96,15 @@ public final class Compactor {
         return plannedJobs && segments.size() == MAX_ROUND_SEGMENTS ? Duration.ZERO : settings.interval();
     }
 
-    private List<PackedSegment> scanPacks() {
+    private List<PackedSegment> scanPacks(Mode mode) {
+        BiPredicate<PackKey, PackRow.LiveExtent> isExcluded = (pack, extent) -> mode == Mode.DUE
+                && context.damage()
+                        .overlapsDamage(
+                                pack, extent.segmentId(), extent.startOffset(), extent.startOffset() + extent.length());
         PackSummary summary = context.host()
-                .readDurable(version ->
-                        PackSummary.summarizePacks(version.metadata().scanPacks(), settings, context.getTimeMillis()));
-        backlog = summary.getBacklog();
+                .readDurable(version -> PackSummary.summarizePacks(
+                        version.metadata().scanPacks(), isExcluded, settings, context.getTimeMillis()));
+        backlog = summary.backlog();
         return summary.segments();
     }
 

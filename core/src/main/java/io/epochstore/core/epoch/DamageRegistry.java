@@ -87,8 +87,8 @@ public final class DamageRegistry {
     /** Returns the future to complete outside the lock. */
     private synchronized CompletableFuture<Void> putFailure(CorruptObjectException failure) {
         String key = failure.getKey();
-        // Of the metadata that a served epoch needs, only the tables are not in memory. An invalid row names no one
-        // chunk.
+        // Of the metadata that a served epoch needs, only the tables are not in memory.
+        // The failure of an invalid row has no chunk key.
         boolean metadata = ChunkKey.parse(key).map(TableKey.class::isInstance).orElse(true);
         if (!objects.containsKey(key) && (metadata || objects.size() < MAX_OBJECTS)) {
             LOG.error("Container {} found damage: {}", containerId, failure.getMessage());

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
-/** Maps checkpointed ranges of a segment to fragments . Thread-safe. */
+/** Maps checkpointed ranges of a segment to fragments of chunks. Thread-safe. */
 final class ExtentResolver {
     private static final int MAX_FRAGMENTS = 128;
 

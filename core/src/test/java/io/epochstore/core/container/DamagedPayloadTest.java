@@ -15,12 +15,16 @@ import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lasting damage to the bytes of segments, in an inherited log chunk or in a pack. */
 class DamagedPayloadTest {
+    private static final long PACK_EVICTION_MILLIS =
+            CompactionSettings.DEFAULT.maxPackAge().plusMinutes(2).toMillis();
+
     /** One log chunk of a stopped owner, with the appends "head-", "middle" and "-tail" of {@code affected}. */
     private record InheritedLog(Writer affected, Writer unrelated, String key) {
         static InheritedLog writeLog(TestCluster cluster) {
@@ -123,8 +127,7 @@ class DamagedPayloadTest {
             byte[] intact = corruptText(cluster, key, "middle");
             cluster.append(container, log.affected().newAppend(4, "!"));
 
-            cluster.sleepMillis(
-                    CompactionSettings.DEFAULT.maxPackAge().plusMinutes(2).toMillis());
+            cluster.sleepMillis(PACK_EVICTION_MILLIS);
             assertThat(cluster.findKeys("/pack/")).containsExactly(key);
             assertThat(container.getStatus().backlog().packedBytes()).isEqualTo(16);
             assertThat(container.getStatus().damage().ranges())
@@ -140,6 +143,45 @@ class DamagedPayloadTest {
             assertReleased(cluster, container, key);
             assertThat(cluster.readAll(container, log.affected())).isEqualTo("head-middle-tail!");
             assertServesEpoch(container, 2);
+        });
+    }
+
+    @Test
+    void oldDamagedPackDoesNotMakeLaterAppendsDueForCompaction() {
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            InheritedLog log = InheritedLog.writeLog(cluster);
+            Container container = cluster.openContainer("b");
+            cluster.await(container.checkpointNow());
+            corruptText(cluster, cluster.findKeys("/pack/").getFirst(), "middle");
+            cluster.sleepMillis(PACK_EVICTION_MILLIS);
+            List<String> expectedKeys = cluster.findKeys("/segment/");
+
+            cluster.append(container, log.affected().newAppend(4, "!".repeat(1000)));
+            cluster.sleepMillis(60_000);
+
+            assertThat(cluster.findKeys("/segment/")).isEqualTo(expectedKeys);
+        });
+    }
+
+    @Test
+    void missingPackWithMoreSegmentsThanOneRoundDoesNotStarveCompaction() {
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            Container container = cluster.openContainer("a");
+            List<Writer> writers = IntStream.range(0, 1100)
+                    .mapToObj(index -> cluster.createSegment(container, "affected-" + index))
+                    .toList();
+            cluster.await(container.append(
+                    writers.stream().map(writer -> writer.newAppend(1, "lost")).toList(), () -> {}));
+            cluster.await(container.checkpointNow());
+            cluster.findKeys("/pack/").forEach(cluster.getObjects()::remove);
+            cluster.sleepMillis(PACK_EVICTION_MILLIS);
+            Writer unrelated = cluster.createSegment(container, "unrelated");
+            cluster.append(container, unrelated.newAppend(1, "other"));
+
+            cluster.sleepMillis(PACK_EVICTION_MILLIS);
+
+            assertThat(cluster.findKeys("/pack/")).isEmpty();
+            assertThat(cluster.readAll(container, unrelated)).isEqualTo("other");
         });
     }
 
