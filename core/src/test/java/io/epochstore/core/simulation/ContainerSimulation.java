@@ -47,6 +47,9 @@ final class ContainerSimulation {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
     private static final int DELETES_PER_STORE_CHECK = 8;
 
+    /** Short, because a renewal of the epoch also empties the damage registry, and would hide a stale entry. */
+    private static final Duration DAMAGE_CLEARING_TIMEOUT = Duration.ofSeconds(30);
+
     /** The outcome of a run. Two runs of one seed have equal fingerprints. */
     record Result(History history, long fingerprint) {}
 
@@ -128,6 +131,7 @@ final class ContainerSimulation {
             Futures.getCompleted(drained);
             waitUntil(
                     "clear all damage",
+                    DAMAGE_CLEARING_TIMEOUT,
                     () -> cluster.getContainerIds().stream()
                             .map(containerId -> cluster.getAssignedInstance(containerId)
                                     .container()
@@ -254,9 +258,13 @@ final class ContainerSimulation {
         }
     }
 
-    /** Polls {@code condition}, and meanwhile replaces owners that were killed or fenced. Returns false on a timeout. */
     private boolean waitUntil(String step, BooleanSupplier condition) {
-        long deadlineMillis = simulation.getTimeMillis() + LIVENESS_TIMEOUT.toMillis();
+        return waitUntil(step, LIVENESS_TIMEOUT, condition);
+    }
+
+    /** Polls {@code condition}, and meanwhile replaces owners that were killed or fenced. Returns false on a timeout. */
+    private boolean waitUntil(String step, Duration timeout, BooleanSupplier condition) {
+        long deadlineMillis = simulation.getTimeMillis() + timeout.toMillis();
         while (!condition.getAsBoolean()) {
             if (simulation.getTimeMillis() >= deadlineMillis) {
                 history.addEvent(new Stalled(step));
