@@ -43,6 +43,8 @@ One container on one or two nodes, with ZooKeeper, the emulator, the CLI and the
 - The handoff of a `DAMAGED` instance ended it as failed. The simulation found that.
 - Compaction skipped damaged extents when it planned jobs, but not when it chose segments. Their age kept their segments due, so each later
   checkpoint became its own chunk, and a missing pack of 1,100 segments filled every round of 1,024. Reading the code found that.
+- Both reread timeouts shared one sum of delays, so one corrupt response after many 404s or 403s counted as lasting. In seed 1,594
+  that ended an epoch. Each timeout now has its own sum.
 - The simulation allowed ten minutes for the status to clear. A mutant that never cleared it survived 1,122 seeds, so it now allows 30 s,
   and the mutant fails at seed 24.
 

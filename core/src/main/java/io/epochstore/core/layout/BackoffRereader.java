@@ -26,7 +26,7 @@ public record BackoffRereader(
 
     @Override
     public <T> T rereadOnFailure(Duration missingTimeout, Supplier<T> read) {
-        Map<String, Delays> delaysByKey = new HashMap<>();
+        Map<ObjectTimeout, Delays> delaysByTimeout = new HashMap<>();
         while (true) {
             try {
                 return read.get();
@@ -34,13 +34,11 @@ public record BackoffRereader(
                 if (failure.isConfirmed()) {
                     throw failure;
                 }
-                Delays delays = delaysByKey.putIfAbsent(failure.getKey(), new Delays());
-                if (delays != null
-                        && (isKnownDamaged.test(failure.getKey())
-                                || !delays.sleepWithin(
-                                        failure.isMissing() || failure.isRefused()
-                                                ? missingTimeout
-                                                : missingTimeout.dividedBy(CORRUPT_TIMEOUT_DIVISOR)))) {
+                Duration timeout = failure.isMissing() || failure.isRefused()
+                        ? missingTimeout
+                        : missingTimeout.dividedBy(CORRUPT_TIMEOUT_DIVISOR);
+                Delays delays = delaysByTimeout.putIfAbsent(new ObjectTimeout(failure.getKey(), timeout), new Delays());
+                if (delays != null && (isKnownDamaged.test(failure.getKey()) || !delays.sleepWithin(timeout))) {
                     onConfirmed.accept(failure);
                     failure.markConfirmed();
                     throw failure;
@@ -49,7 +47,10 @@ public record BackoffRereader(
         }
     }
 
-    /** The delays for one object. Only they count toward its timeout, so a paused process loses no attempt. */
+    /** The two timeouts of an object run separately, so that a period of absence does not confirm one corrupt response. */
+    private record ObjectTimeout(String key, Duration timeout) {}
+
+    /** The delays for one timeout. Only they count toward it, so a paused process loses no attempt. */
     private final class Delays {
         private final Backoff backoff = new Backoff(INITIAL_DELAY, MAX_DELAY, environment.random());
         private Duration totalDelay = Duration.ZERO;

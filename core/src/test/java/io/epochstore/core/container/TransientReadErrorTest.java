@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,28 @@ class TransientReadErrorTest {
             assertThat(cluster.await(offset)).isZero();
             cluster.await(container.checkpointNow());
             assertServesEpoch(container, 1);
+        });
+    }
+
+    @Test
+    void corruptResponseAfterAPeriodOfAbsenceIsReadAgain() {
+        runScenario(cluster -> {
+            Writer writer = writeSegment(cluster);
+            String key = cluster.findKeys("/pack/").getFirst();
+            Container container = cluster.openContainer("b");
+            var readCount = new AtomicInteger();
+            byte[] intact = cluster.getObjects().get(key);
+            cluster.store.setFaultInjector(request -> {
+                if (!request.key().equals(key)) {
+                    return new StoreFault.None();
+                }
+                // Twelve 404s stay within the timeout of an absent object, but exceed that of a corrupt one.
+                int readIndex = readCount.getAndIncrement();
+                cluster.getObjects().put(key, readIndex == 12 ? new byte[intact.length] : intact);
+                return readIndex < 12 ? new StoreFault.ReportAbsent() : new StoreFault.None();
+            });
+
+            assertThat(cluster.readAll(container, writer)).isEqualTo("ab");
         });
     }
 
