@@ -42,3 +42,14 @@ The first fix of `openWriter` moved a refused item to a new batch, and so lost t
 | Retry `DATA_CORRUPTED` in reads, subscriptions and `openWriter` | The node has already reread the object, the refusal is true, and the caller can repeat the call. Real damage would be reported after two minutes, and to a subscription never |
 
 `client.close()` under a lock that a callback needs waits for the request timeout. That follows from its promise to return after the callbacks.
+
+## Second review
+
+A second reading covered these fixes and then the whole module. A test against scripted nodes confirmed each finding.
+
+| Finding | Resolution |
+|---|---|
+| Since the `flush` fix, `closeAndRemove` deleted the writer's record before the last callback had recorded its offset. A resend after a crash would not be recognized | The removal starts on the callback thread, after that callback |
+| With an unwatched relay, the failed probe of a watched node made every denial retryable. A denied subscription got no result | The unwatched node's probe resolves the denials |
+| `resumeWriter` fences the earlier writer, and then reports `SEQUENCE_GAP` as a definite refusal | Documented. Only the opening returns the last sequence, and programs may catch this exception |
+| `flush` waits for a callback that another thread adds to the last future meanwhile, because a future runs its newest dependent first | Documented. That thread's next append would make `flush` wait for the same callback |

@@ -253,17 +253,21 @@ final class OwnerPath {
 
     private void onRelayProbeFailure(String nodeId) {
         peerIndex++;
-        resolveDenials(/* permanent= */ false);
         cluster.abandonTentativeRoutes(address);
         // The reports rotate over the responsive nodes only, all of which may be partitioned from the owner.
         List<String> unwatchedPeers = cluster.getLiveAddresses().stream()
                 .filter(node -> !node.equals(address)
                         && !cluster.getResponsiveAddresses().contains(node))
                 .toList();
-        if (!unwatchedPeers.isEmpty()) {
-            String peer = unwatchedPeers.get(Math.floorMod(unwatchedPeerIndex, unwatchedPeers.size()));
-            probeRelay(unwatchedRelayProbe, peer, nodeId, () -> unwatchedPeerIndex++);
+        if (unwatchedPeers.isEmpty()) {
+            resolveDenials(/* permanent= */ false);
+            return;
         }
+        String peer = unwatchedPeers.get(Math.floorMod(unwatchedPeerIndex, unwatchedPeers.size()));
+        probeRelay(unwatchedRelayProbe, peer, nodeId, () -> {
+            unwatchedPeerIndex++;
+            resolveDenials(/* permanent= */ false);
+        });
     }
 
     private void cancelPeerCalls() {

@@ -151,7 +151,10 @@ public final class SegmentWriter implements AutoCloseable {
      */
     public CompletableFuture<Void> closeAndRemove() {
         close();
-        return pipeline.getLoop().getCallbacks().toCallbackFuture(removal.removeWriter());
+        CallbackQueue callbacks = pipeline.getLoop().getCallbacks();
+        // Until the last append's callback has recorded its offset, a restarted process may resend that append.
+        CompletableFuture<?> lastCallbackEnd = callbacks.toCallbackFuture(CompletableFuture.completedFuture(null));
+        return callbacks.toCallbackFuture(lastCallbackEnd.thenCompose(unused -> removal.removeWriter()));
     }
 
     /** Closes the writer without waiting. Pending appends fail; those already sent with {@link OutcomeUnknownException}. */

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.RemoveWriterResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +74,34 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         assertThat(result).isDone();
         release.complete(null);
         callback.join();
+    }
+
+    @Test
+    void writerIsRemovedOnlyAfterCallbackOfLastAppend() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var release = new CompletableFuture<Void>();
+        var callback = blockCallbackThread(writer, release);
+
+        var removal = writer.closeAndRemove();
+
+        assertThat(nodeA.removals.poll(500, TimeUnit.MILLISECONDS)).isNull();
+        release.complete(null);
+        callback.join();
+        nodeA.removals.take().complete(RemoveWriterResponse.getDefaultInstance());
+        removal.join();
+    }
+
+    @Test
+    void cancellationDoesNotPreventWriterRemoval() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var release = new CompletableFuture<Void>();
+        var callback = blockCallbackThread(writer, release);
+
+        writer.closeAndRemove().cancel(false);
+        release.complete(null);
+
+        callback.join();
+        assertThat(nodeA.removals.take().request().getSegmentId()).isEqualTo(SEGMENT_ID);
     }
 
     @Test

@@ -89,6 +89,14 @@ class OwnerPathTest extends ScriptedClusterFixture {
             watchedNodes.forEach(node -> node.callStatus = watchedNodesDeny ? Status.UNAUTHENTICATED : Status.OK);
 
             assertAppendArrives(writer, nodeA);
+
+            var completion =
+                    client.subscribe(SEGMENT_ID, 0, (offset, data) -> {}).getCompletion();
+            do {
+                nodeA.subscribes.take().fail(Status.PERMISSION_DENIED);
+                waitUntil(() -> completion.isDone() || !nodeA.subscribes.isEmpty());
+            } while (!completion.isDone());
+            assertRefused(completion, ErrorReason.ACCESS_DENIED);
         }
     }
 
