@@ -64,9 +64,11 @@ public final class ParserFuzzTarget {
             new Parser(GOLDEN.getLogKey().format(), _ -> readLog()),
             new Parser(GOLDEN.getPackKey().format(), _ -> readChunk(GOLDEN.getPackKey())),
             new Parser(GOLDEN.getSegmentChunkKey().format(), _ -> readChunk(GOLDEN.getSegmentChunkKey())),
-            new Parser(GOLDEN.getTableKey().format(), ParserFuzzTarget::readTable));
+            new Parser(GOLDEN.getTableKey().format(), sizeBytes -> readTable(Format.VERSION, sizeBytes)));
+    private static final int EPOCH_SELECTOR = 1;
     private static final int TABLE_BLOCK_SELECTOR = PARSERS.size();
     private static final int KEY_SELECTOR = TABLE_BLOCK_SELECTOR + 1;
+    private static final int FIRST_VERSION_BLOCK_SELECTOR = KEY_SELECTOR + 1;
 
     /** Reads the golden object {@code key} with its envelope replaced; {@code reader} gets the replacement's length. */
     private record Parser(String key, IntConsumer reader) {
@@ -111,23 +113,37 @@ public final class ParserFuzzTarget {
             byte[] envelope = PARSERS.get(selector).getEnvelope();
             seeds.add(createInput(selector | RAW_INPUT_FLAG, envelope));
             seeds.add(createInput(
-                    selector, Arrays.copyOfRange(envelope, Envelope.PREFIX_BYTES, envelope.length - Integer.BYTES)));
+                    selector, removeFrame(envelope)));
             seeds.add(createInput(KEY_SELECTOR, PARSERS.get(selector).key().getBytes(UTF_8)));
         }
-        byte[] table = GOLDEN_OBJECTS.get(GOLDEN.getTableKey().format());
-        seeds.add(createInput(TABLE_BLOCK_SELECTOR, Arrays.copyOf(table, SampleObjects.findEnvelope(table))));
+        seeds.add(createInput(TABLE_BLOCK_SELECTOR, getTableBlock(GOLDEN_OBJECTS)));
+        // The epoch record and the writer rows of format 1 lack fields, which takes other paths through their parsers.
+        Map<String, byte[]> firstObjects = ObjectArchive.readObjects(Format.FIRST_VERSION, SampleObjects.GOLDEN_FILE);
+        seeds.add(createInput(EPOCH_SELECTOR, removeFrame(firstObjects.get(PARSERS.get(EPOCH_SELECTOR).key()))));
+        seeds.add(createInput(FIRST_VERSION_BLOCK_SELECTOR, getTableBlock(firstObjects)));
         return seeds;
     }
 
+    private static byte[] getTableBlock(Map<String, byte[]> objects) {
+        byte[] table = objects.get(GOLDEN.getTableKey().format());
+        return Arrays.copyOf(table, SampleObjects.findEnvelope(table));
+    }
+
+    private static byte[] removeFrame(byte[] envelope) {
+        return Arrays.copyOfRange(envelope, Envelope.PREFIX_BYTES, envelope.length - Integer.BYTES);
+    }
+
     static void parseInput(byte[] input) {
-        int selector = (input[0] & (RAW_INPUT_FLAG - 1)) % (KEY_SELECTOR + 1);
+        int selector = (input[0] & (RAW_INPUT_FLAG - 1)) % (FIRST_VERSION_BLOCK_SELECTOR + 1);
         byte[] content = Arrays.copyOfRange(input, 1, input.length);
         if (selector == KEY_SELECTOR) {
             String text = new String(content, UTF_8);
             ChunkKey.parse(text)
                     .ifPresent(key -> Verify.verify(key.format().equals(text), "%s is not canonical", text));
         } else if (selector == TABLE_BLOCK_SELECTOR) {
-            parseTableBlock(content);
+            parseTableBlock(Format.VERSION, content);
+        } else if (selector == FIRST_VERSION_BLOCK_SELECTOR) {
+            parseTableBlock(Format.FIRST_VERSION, content);
         } else {
             PARSERS.get(selector).parseEnvelope((input[0] & RAW_INPUT_FLAG) == 0 ? addFrame(content) : content);
         }
@@ -168,22 +184,22 @@ public final class ParserFuzzTarget {
         reader.readExtents(reader.readFooter(key)).forEach(ByteBuf::release);
     }
 
-    private static void parseTableBlock(byte[] block) {
+    private static void parseTableBlock(int formatVersion, byte[] block) {
         byte[] entries = new BinaryWriter()
-                .writeBytes(GOLDEN.describeTable(Format.VERSION, 2, 1).lastKey())
+                .writeBytes(GOLDEN.describeTable(formatVersion, 2, 1).lastKey())
                 .writeVarInt(block.length)
                 .writeInt(Checksums.computeCrc32c(block, 0, block.length))
                 .toByteArray();
         byte[] index = Envelope.encode(STORE.clusterId(), GOLDEN.getTableKey(), entries);
         OBJECTS.getObjects().put(GOLDEN.getTableKey().format(), Bytes.concat(block, index));
-        readTable(index.length);
+        readTable(formatVersion, index.length);
     }
 
-    private static void readTable(int indexSizeBytes) {
+    private static void readTable(int formatVersion, int indexSizeBytes) {
         int sizeBytes = OBJECTS.getObjects().get(GOLDEN.getTableKey().format()).length;
         var rows = new MetadataView(
                 STORE.containerId(),
-                TABLES.openView(List.of(GOLDEN.describeTable(Format.VERSION, sizeBytes, indexSizeBytes))));
+                TABLES.openView(List.of(GOLDEN.describeTable(formatVersion, sizeBytes, indexSizeBytes))));
         var _ = rows.getSegmentId(SampleObjects.NAME);
         var _ = rows.getProgress(SEGMENT_ID);
         var _ = rows.findOffsetByTime(SEGMENT_ID, 0, SampleObjects.TIME_MILLIS);

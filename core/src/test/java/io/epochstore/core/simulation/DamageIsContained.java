@@ -1,9 +1,11 @@
 package io.epochstore.core.simulation;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.core.simulation.History.VerificationFailed;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.simulation.History.DamageReported;
-import io.epochstore.core.simulation.History.ObjectDamaged;
+import io.epochstore.core.simulation.History.DamagedObjectRead;
+import io.epochstore.core.simulation.History.ObjectLost;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,26 +14,56 @@ import java.util.regex.Pattern;
 final class DamageIsContained implements Invariant {
     private static final Pattern DAMAGE_MESSAGE = Pattern.compile("object (\\S+) is (corrupt|missing|unreadable): ");
     private static final Set<String> WRITER_REQUESTS = Set.of("open-writer", "append");
+    private static final Set<String> MAINTENANCE_REQUESTS = Set.of("audit", "checkpoint", "compact");
 
-    /** Records an error of {@code request} if it reports a damaged object, and returns whether it does. */
-    @CanIgnoreReturnValue
-    static boolean recordIfDamage(History history, String request, ErrorCode code, String message) {
-        Matcher matcher = DAMAGE_MESSAGE.matcher(message);
-        if (matcher.lookingAt()) {
-            history.addEvent(new DamageReported(request, code, matcher.group(1), message));
-        }
-        return matcher.hasMatch();
+    /** An owner rereads a corrupt object of its own for 30 s, with delays of at most 500 ms. */
+    private static final int MIN_VERIFICATION_READS = 60;
+
+    static boolean reportsDamage(String message) {
+        return DAMAGE_MESSAGE.matcher(message).lookingAt();
     }
 
     @Override
     public void checkHistory(History history) {
-        Set<ObjectDamaged> damaged = Set.copyOf(history.getEvents(ObjectDamaged.class));
+        List<ObjectLost> losses = history.getEvents(ObjectLost.class);
+        List<DamagedObjectRead> reads = history.getEvents(DamagedObjectRead.class);
+        for (VerificationFailed failure : history.getEvents(VerificationFailed.class)) {
+            long failedReadCount = reads.reversed().stream()
+                    .filter(read -> read.tick() < failure.tick() && read.key().equals(failure.key()) && read.nodeName().equals(failure.nodeName()))
+                    .takeWhile(read -> !read.condition().isEmpty())
+                    .count();
+            require(failedReadCount >= MIN_VERIFICATION_READS, "%s after only %s failed reads", failure, failedReadCount);
+        }
         for (DamageReported report : history.getEvents(DamageReported.class)) {
-            require(damaged.contains(new ObjectDamaged(report.key())), "no lasting fault explains %s", report);
+            Matcher matcher = DAMAGE_MESSAGE.matcher(report.message());
+            require(matcher.lookingAt(), "%s names no object", report);
+            String key = matcher.group(1);
+            String condition = matcher.group(2);
+            boolean lost = !report.serving() && condition.equals("missing") && losses.contains(new ObjectLost(key));
+            require(lost || hasFailedRead(reads, report, key, condition), "no lasting fault explains %s", report);
             require(
                     report.code() == ErrorCode.UNAVAILABLE || !WRITER_REQUESTS.contains(report.request()),
                     "a writer got the permanent error %s",
                     report);
         }
+    }
+
+    /**
+     * A query needs a failed read during the request, or as the last one before it. A blocked takeover, maintenance,
+     * and an owner that returns {@code UNAVAILABLE} repeat an earlier failure until they have verified the object.
+     */
+    private static boolean hasFailedRead(
+            List<DamagedObjectRead> reads, DamageReported report, String key, String condition) {
+        for (DamagedObjectRead read : reads.reversed()) {
+            if (read.key().equals(key) && read.nodeName().equals(report.nodeName())) {
+                if (read.condition().equals(condition)) {
+                    return true;
+                }
+                if (report.serving() && report.code() != ErrorCode.UNAVAILABLE && !MAINTENANCE_REQUESTS.contains(report.request()) && read.tick() < report.startTick()) {
+                    return false;
+                }
+            }
+        }
+        return false;
     }
 }

@@ -128,11 +128,23 @@ final class History {
     /** An instance stopped for a reason other than fencing, or a request failed with an error that no fault explains. */
     record Failed(String description, Throwable cause) implements Event {}
 
-    /** An object whose reads failed for some time. */
-    record ObjectDamaged(String key) implements Event {}
+    /** An owner stopped because it could not verify the object {@code key}, which its create had found present. */
+    record VerificationFailed(String nodeName, String key, long tick) implements Event {}
 
-    /** An error of {@code request} that names the damaged object {@code key}. */
-    record DamageReported(String request, ErrorCode code, String key, String message) implements Event {}
+    /** An object that the store was made to lose. */
+    record ObjectLost(String key) implements Event {}
+
+    /** A read of a damaged object. {@code condition} is the word with which an error describes its fault, or empty. */
+    record DamagedObjectRead(String nodeName, String key, String condition, long tick) implements Event {}
+
+    /**
+     * An error of {@code request} that names a damaged object.
+     *
+     * @param serving whether the instance had claimed an epoch, and was not blocked in another takeover
+     */
+    record DamageReported(
+            String request, String nodeName, boolean serving, long startTick, ErrorCode code, String message)
+            implements Event {}
 
     /** A step that did not complete although all faults had ended. */
     record Stalled(String step) implements Event {}

@@ -1,11 +1,12 @@
 package io.epochstore.core.simulation;
 
+import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.journal.JournalRecord;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.Slot;
-import io.epochstore.core.simulation.History.ObjectDamaged;
+import io.epochstore.core.simulation.History.ObjectLost;
 import io.epochstore.core.takeover.EpochRecord;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import java.util.HashMap;
@@ -22,7 +23,6 @@ import java.util.TreeMap;
 final class LostObjects {
     private final InMemoryObjectStore store;
     private final History history;
-    private final Set<String> lostKeys = new HashSet<>();
     private final Map<JournalKey, byte[]> records = new LinkedHashMap<>();
     private final Map<JournalKey, byte[]> seals = new LinkedHashMap<>();
     private final Map<Integer, LostTail> tailsByContainer = new TreeMap<>();
@@ -47,8 +47,13 @@ final class LostObjects {
         tailsByContainer.put(containerId, new LostTail(evidence, objects));
     }
 
-    boolean wasLost(String key) {
-        return lostKeys.contains(key);
+    boolean wasSealLost(ChunkKey key) {
+        return seals.containsKey(key);
+    }
+
+    /** Returns whether {@code key} is a journal slot that was lost and not restored. */
+    boolean isJournalSlotLost(ChunkKey key) {
+        return seals.containsKey(key) || records.containsKey(key);
     }
 
     /** Returns the hint that every takeover of the container gets while its newest objects are lost. */
@@ -93,8 +98,7 @@ final class LostObjects {
     }
 
     private byte[] removeObject(String key) {
-        lostKeys.add(key);
-        history.addEvent(new ObjectDamaged(key));
+        history.addEvent(new ObjectLost(key));
         return Objects.requireNonNull(store.getObjects().remove(key));
     }
 

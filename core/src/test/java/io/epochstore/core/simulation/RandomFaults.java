@@ -92,7 +92,8 @@ final class RandomFaults {
             }
             run.scheduler().sleep(choices.drawDuration(10, 500));
         }
-        run.store().setFaultInjector(_ -> new StoreFault.None());
+        readFaults.endFaults();
+        run.store().setFaultInjector(request -> readFaults.chooseFault(request).orElseGet(StoreFault.None::new));
         clocks.endFaults();
         losses.endFaults();
     }

@@ -6,7 +6,7 @@ import io.epochstore.core.layout.EpochKey;
 import io.epochstore.core.layout.PackKey;
 import io.epochstore.core.layout.SegmentChunkKey;
 import io.epochstore.core.layout.TableKey;
-import io.epochstore.core.simulation.History.ObjectDamaged;
+import io.epochstore.core.simulation.History.DamagedObjectRead;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.StoreFault;
@@ -33,11 +33,11 @@ final class ReadFaults {
 
     private final RunContext run;
     private final RandomChoices choices;
-    private final boolean enabled;
     private final int readsPerSingleFault;
     private final int readsPerLastingFault;
     private final List<LastingFault> lastingFaults = new ArrayList<>();
     private final Set<String> damagedKeys = new HashSet<>();
+    private boolean enabled;
 
     ReadFaults(RunContext run) {
         this.run = run;
@@ -48,6 +48,26 @@ final class ReadFaults {
     }
 
     Optional<StoreFault> chooseFault(StoreRequest request) {
+        Optional<StoreFault> fault = drawFault(request);
+        if (request.operation() == StoreRequest.Operation.READ && damagedKeys.contains(request.key())) {
+            String condition = switch (fault.orElse(null)) {
+                case StoreFault.CorruptResponse _ -> "corrupt";
+                case StoreFault.ReportAbsent _ -> "missing";
+                case StoreFault.Fail _ -> "unreadable";
+                case null, default -> "";
+            };
+            History history = run.history();
+            history.addEvent(new DamagedObjectRead(request.clientName(), request.key(), condition, history.advanceTick()));
+        }
+        return fault;
+    }
+
+    /** From now on, {@link #chooseFault} only records reads. */
+    void endFaults() {
+        enabled = false;
+    }
+
+    private Optional<StoreFault> drawFault(StoreRequest request) {
         String key = request.key();
         if (!enabled
                 || request.operation() != StoreRequest.Operation.READ
@@ -64,9 +84,7 @@ final class ReadFaults {
         }
         for (LastingFault lasting : lastingFaults) {
             if (lasting.keys().test(key) && isTolerated(lasting.fault(), key)) {
-                if (damagedKeys.add(key)) {
-                    run.history().addEvent(new ObjectDamaged(key));
-                }
+                damagedKeys.add(key);
                 countDamagedStates();
                 return Optional.of(lasting.fault());
             }

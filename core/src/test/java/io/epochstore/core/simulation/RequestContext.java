@@ -1,5 +1,7 @@
 package io.epochstore.core.simulation;
 
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.simulation.History.DamageReported;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
@@ -63,7 +65,7 @@ final class RequestContext {
             if (result instanceof List<?> items) {
                 for (Object item : items) {
                     if (item instanceof Outcome.Failure<?> failure) {
-                        DamageIsContained.recordIfDamage(history, name, failure.code(), failure.message());
+                        recordIfDamage(failure.code(), failure.message());
                     }
                 }
             }
@@ -87,6 +89,15 @@ final class RequestContext {
                 history.addEvent(new Absent(segmentId, finishSpan()));
             }
             throw failure;
+        }
+    }
+
+    /** Records an error of the latest call if it reports a damaged object. */
+    void recordIfDamage(ErrorCode code, String message) {
+        if (DamageIsContained.reportsDamage(message)) {
+            ContainerStatus status = getContainer().getStatus();
+            boolean serving = status.epoch() > 0 && status.state() != ContainerStatus.State.DAMAGED;
+            history.addEvent(new DamageReported(name, instance.node().process().getName(), serving, startTick, code, message));
         }
     }
 

@@ -23,6 +23,7 @@ final class RequestRouter {
             ErrorCode.CHECKSUM_MISMATCH,
             ErrorCode.OFFSET_OUT_OF_RANGE,
             ErrorCode.INTERNAL,
+            ErrorCode.UNAVAILABLE,
             ErrorCode.DATA_CORRUPTED);
 
     private final RunContext run;
@@ -50,6 +51,9 @@ final class RequestRouter {
             try {
                 return Optional.of(handler.apply(context));
             } catch (RuntimeException failure) {
+                if (failure instanceof ContainerException error) {
+                    context.recordIfDamage(error.getCode(), error.getMessage());
+                }
                 recordIfUnexpected(name, failure);
                 return Optional.empty();
             }
@@ -72,7 +76,7 @@ final class RequestRouter {
 
     void recordIfUnexpected(String name, RuntimeException failure) {
         if (failure instanceof ContainerException error
-                && DamageIsContained.recordIfDamage(run.history(), name, error.getCode(), error.getMessage())) {
+                && DamageIsContained.reportsDamage(error.getMessage())) {
             return;
         }
         if (!(failure instanceof ContainerException refusal) || UNEXPECTED_CODES.contains(refusal.getCode())) {

@@ -1,9 +1,9 @@
 package io.epochstore.core.simulation;
 
+import io.epochstore.core.simulation.History.VerificationFailed;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.ContainerStatus;
-import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.ContainerConfig;
@@ -15,7 +15,6 @@ import io.epochstore.core.layout.EpochKey;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
-import io.epochstore.core.simulation.History.DamageReported;
 import io.epochstore.core.simulation.History.Failed;
 import io.epochstore.core.simulation.History.TakeoverCompleted;
 import io.epochstore.objectstore.ObjectStore;
@@ -182,12 +181,9 @@ final class SimulatedCluster {
                     termination.reason() == Termination.Reason.FENCED
                             && instance.container().getStatus().epoch() == 0,
                     RarePath.CONTENDER_LOST);
-            if (termination.cause() instanceof CorruptObjectException damage
-                    && isUncommittedSlot(instance, damage.getKey())) {
-                // An owner that cannot tell whether its own slot committed must stop.
-                history.addEvent(new DamageReported(
-                        "verify-slot", ErrorCode.DATA_CORRUPTED, damage.getKey(), damage.toString()));
-            } else if (termination.reason() == Termination.Reason.FAILED) {
+            if (termination.cause() instanceof CorruptObjectException damage && isFailedVerification(instance, damage)) {
+                history.addEvent(new VerificationFailed(node.process().getName(), damage.getKey(), history.advanceTick()));
+            } else if (termination.reason() == Termination.Reason.FAILED && !isCausedByLostSlot(instance, termination)) {
                 history.addEvent(new Failed(
                         "instance on " + node.process().getName() + " at " + simulation.getElapsedTime(),
                         termination.cause()));
@@ -196,13 +192,25 @@ final class SimulatedCluster {
         return instance;
     }
 
-    private static boolean isUncommittedSlot(Instance instance, String key) {
+    private static boolean isFailedVerification(Instance instance, CorruptObjectException damage) {
         TakeoverHint position = instance.container().getStatus().hint();
-        return switch (ChunkKey.parse(key).orElseThrow()) {
-            case JournalKey slot -> slot.epoch() == position.epoch() && slot.offset() >= position.journalOffset();
-            case LogKey slot -> slot.epoch() == position.epoch() && slot.offset() >= position.logOffset();
-            default -> false;
+        ChunkKey key = ChunkKey.parse(damage.getKey()).orElse(null);
+        return !damage.isMissing() && key != null && key.epoch() == position.epoch() && switch (key) {
+            case JournalKey slot -> slot.offset() >= position.journalOffset();
+            case LogKey slot -> slot.offset() >= position.logOffset();
+            default -> damage.getDetail().equals("it exists with content that its owner did not write");
         };
+    }
+
+    /** An owner whose create found an object that the store then lost cannot tell whether it was a seal. */
+    private boolean isCausedByLostSlot(Instance instance, Termination termination) {
+        TakeoverHint position = instance.container().getStatus().hint();
+        return termination.cause() instanceof CorruptObjectException damage
+                && damage.isMissing()
+                && ChunkKey.parse(damage.getKey()).orElse(null) instanceof JournalKey slot
+                && slot.epoch() == position.epoch()
+                && slot.offset() >= position.journalOffset()
+                && lostObjects.isJournalSlotLost(slot);
     }
 
     void openInstance(Instance instance, TakeoverHint hint, boolean faultFree) {

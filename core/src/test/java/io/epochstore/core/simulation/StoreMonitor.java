@@ -134,7 +134,7 @@ final class StoreMonitor {
         long firstOffset = seal instanceof JournalKey ? JournalState.FIRST_SLOT : seal.offset();
         LongStream.rangeClosed(firstOffset, seal.offset())
                 .mapToObj(seal::withOffset)
-                .filter(slot -> !lostObjects.wasLost(slot.format()))
+                .filter(slot -> !lostObjects.wasSealLost(slot))
                 .filter(slot -> slot.equals(seal) ? !isSeal(slot) : !storedKeys.contains(slot.format()))
                 .forEach(slot -> history.addEvent(new ClaimedWithoutFence(slot.format())));
     }
