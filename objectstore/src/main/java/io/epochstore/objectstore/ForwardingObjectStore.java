@@ -48,4 +48,9 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     public String getName() {
         return delegate.getName();
     }
+
+    @Override
+    public String getEndpoint() {
+        return delegate.getEndpoint();
+    }
 }

@@ -74,6 +74,11 @@ public interface ObjectStore {
         return "unnamed";
     }
 
+    /** Returns the URL through which this process reaches a single bucket, or an empty string. */
+    default String getEndpoint() {
+        return "";
+    }
+
     /** Returns whether {@code key} exists. Uses GET, since a HEAD response cannot tell a missing key from a missing bucket. */
     default boolean exists(String key) {
         Optional<ObjectContent> content = read(key, ByteRange.of(0, 1));

@@ -1,12 +1,15 @@
 package io.epochstore.server;
 
 import static io.epochstore.server.TestCluster.waitUntil;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.core.layout.ClusterRecord;
 import io.epochstore.core.layout.EnsembleRecord;
 import io.epochstore.core.layout.EnsembleRecords;
+import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ObjectStore;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -113,7 +117,7 @@ class StoreIdentityTest {
 
     @Test
     void eachRestoreInPlaceNeedsAcceptance() {
-        for (InMemoryObjectStore backup : List.of(copyBucket(), copyBucket())) {
+        for (ObjectStore backup : List.of(replicateBucket(""), replicateBucket(""))) {
             appendText("node-0", "lost");
             cluster.getNode("node-0").drainAndClose();
             startNode("node-0", backup, "unnamed");
@@ -124,6 +128,49 @@ class StoreIdentityTest {
             appendText("node-0", "C");
             assertThat(readText("node-0")).isEqualTo("AC");
         }
+    }
+
+    @Test
+    void copyWithOriginalNameWaitsForAcceptanceAfterCrash() {
+        InMemoryObjectStore copy = copyBucket();
+        appendText("node-0", "B");
+        cluster.getNode("node-0").close();
+        startNode("node-0", copy, "unnamed");
+        awaitConflict("node-0", "did not stop gracefully");
+
+        callNode("node-0", client -> client.getAdmin().acceptRestore());
+
+        assertThat(readText("node-0")).isEqualTo("A");
+    }
+
+    @Test
+    void oldReplicaAtAnotherEndpointClaimsNoContainer() {
+        ObjectStore replica = replicateBucket("http://replica");
+        appendText("node-0", "B");
+        cluster.getNode("node-0").drainAndClose();
+        startNode("staging", replica, "unnamed");
+        awaitConflict("staging", "the bucket is behind");
+
+        cluster.startNode("node-0");
+
+        assertThat(readText("node-0")).isEqualTo("AB");
+    }
+
+    @Test
+    void originalServesAfterCrashThroughNewEndpointAndWithRestoredClusterRecord() {
+        cluster.getNode("node-0").close();
+        byte[] content = requireNonNull(cluster.getStore().getObjects().remove(ClusterRecord.KEY));
+        cluster.getStore().create(ClusterRecord.KEY, Unpooled.wrappedBuffer(content));
+        ObjectStore proxy = new ForwardingObjectStore(cluster.getStore()) {
+            @Override
+            public String getEndpoint() {
+                return "http://proxy";
+            }
+        };
+
+        startNode("node-0", proxy, "unnamed");
+
+        assertThat(readText("node-0")).isEqualTo("A");
     }
 
     @Test
@@ -197,6 +244,28 @@ class StoreIdentityTest {
         var copy = new InMemoryObjectStore(System::currentTimeMillis);
         cluster.getStore().getObjects().forEach((key, content) -> copy.create(key, Unpooled.wrappedBuffer(content)));
         return copy;
+    }
+
+    /** Returns a copy at {@code endpoint} that preserves the creation times, as a disk snapshot does. */
+    private ObjectStore replicateBucket(String endpoint) {
+        var creationTimeMillis = new AtomicLong();
+        var replica = new InMemoryObjectStore(
+                () -> creationTimeMillis.get() == 0 ? System.currentTimeMillis() : creationTimeMillis.get());
+        for (String key : cluster.getStore().getObjects().keySet()) {
+            cluster.getStore().read(key, ByteRange.all()).ifPresent(content -> {
+                try (content) {
+                    creationTimeMillis.set(content.creationTimeMillis());
+                    replica.create(key, content.bytes());
+                }
+            });
+        }
+        creationTimeMillis.set(0);
+        return new ForwardingObjectStore(replica) {
+            @Override
+            public String getEndpoint() {
+                return endpoint;
+            }
+        };
     }
 
     private void startNode(String nodeId, ObjectStore bucket, String bucketName) {

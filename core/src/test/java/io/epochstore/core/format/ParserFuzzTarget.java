@@ -112,14 +112,15 @@ public final class ParserFuzzTarget {
         for (int selector = 0; selector < PARSERS.size(); selector++) {
             byte[] envelope = PARSERS.get(selector).getEnvelope();
             seeds.add(createInput(selector | RAW_INPUT_FLAG, envelope));
-            seeds.add(createInput(
-                    selector, removeFrame(envelope)));
+            seeds.add(createInput(selector, removeFrame(envelope)));
             seeds.add(createInput(KEY_SELECTOR, PARSERS.get(selector).key().getBytes(UTF_8)));
         }
         seeds.add(createInput(TABLE_BLOCK_SELECTOR, getTableBlock(GOLDEN_OBJECTS)));
         // The epoch record and the writer rows of format 1 lack fields, which takes other paths through their parsers.
         Map<String, byte[]> firstObjects = ObjectArchive.readObjects(Format.FIRST_VERSION, SampleObjects.GOLDEN_FILE);
-        seeds.add(createInput(EPOCH_SELECTOR, removeFrame(firstObjects.get(PARSERS.get(EPOCH_SELECTOR).key()))));
+        seeds.add(createInput(
+                EPOCH_SELECTOR,
+                removeFrame(firstObjects.get(PARSERS.get(EPOCH_SELECTOR).key()))));
         seeds.add(createInput(FIRST_VERSION_BLOCK_SELECTOR, getTableBlock(firstObjects)));
         return seeds;
     }

@@ -1,10 +1,10 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.simulation.History.VerificationFailed;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.simulation.History.DamageReported;
 import io.epochstore.core.simulation.History.DamagedObjectRead;
 import io.epochstore.core.simulation.History.ObjectLost;
+import io.epochstore.core.simulation.History.VerificationFailed;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -29,10 +29,16 @@ final class DamageIsContained implements Invariant {
         List<DamagedObjectRead> reads = history.getEvents(DamagedObjectRead.class);
         for (VerificationFailed failure : history.getEvents(VerificationFailed.class)) {
             long failedReadCount = reads.reversed().stream()
-                    .filter(read -> read.tick() < failure.tick() && read.key().equals(failure.key()) && read.nodeName().equals(failure.nodeName()))
+                    .filter(read -> read.tick() < failure.tick()
+                            && read.key().equals(failure.key())
+                            && read.nodeName().equals(failure.nodeName()))
                     .takeWhile(read -> !read.condition().isEmpty())
                     .count();
-            require(failedReadCount >= MIN_VERIFICATION_READS, "%s after only %s failed reads", failure, failedReadCount);
+            require(
+                    failedReadCount >= MIN_VERIFICATION_READS,
+                    "%s after only %s failed reads",
+                    failure,
+                    failedReadCount);
         }
         for (DamageReported report : history.getEvents(DamageReported.class)) {
             Matcher matcher = DAMAGE_MESSAGE.matcher(report.message());
@@ -59,7 +65,10 @@ final class DamageIsContained implements Invariant {
                 if (read.condition().equals(condition)) {
                     return true;
                 }
-                if (report.serving() && report.code() != ErrorCode.UNAVAILABLE && !MAINTENANCE_REQUESTS.contains(report.request()) && read.tick() < report.startTick()) {
+                if (report.serving()
+                        && report.code() != ErrorCode.UNAVAILABLE
+                        && !MAINTENANCE_REQUESTS.contains(report.request())
+                        && read.tick() < report.startTick()) {
                     return false;
                 }
             }

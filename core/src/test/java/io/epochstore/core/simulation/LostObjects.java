@@ -1,8 +1,8 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.journal.JournalRecord;
+import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.Slot;

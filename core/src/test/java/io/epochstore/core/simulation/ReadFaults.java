@@ -57,7 +57,8 @@ final class ReadFaults {
                 case null, default -> "";
             };
             History history = run.history();
-            history.addEvent(new DamagedObjectRead(request.clientName(), request.key(), condition, history.advanceTick()));
+            history.addEvent(
+                    new DamagedObjectRead(request.clientName(), request.key(), condition, history.advanceTick()));
         }
         return fault;
     }

@@ -1,14 +1,14 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.api.ContainerStatus;
-import io.epochstore.core.simulation.History.DamageReported;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Answered;
+import io.epochstore.core.simulation.History.DamageReported;
 import io.epochstore.core.simulation.History.Observed;
 import io.epochstore.core.simulation.History.Span;
 import io.epochstore.core.simulation.SimulatedCluster.Instance;
@@ -97,7 +97,8 @@ final class RequestContext {
         if (DamageIsContained.reportsDamage(message)) {
             ContainerStatus status = getContainer().getStatus();
             boolean serving = status.epoch() > 0 && status.state() != ContainerStatus.State.DAMAGED;
-            history.addEvent(new DamageReported(name, instance.node().process().getName(), serving, startTick, code, message));
+            history.addEvent(
+                    new DamageReported(name, instance.node().process().getName(), serving, startTick, code, message));
         }
     }
 

@@ -75,8 +75,7 @@ final class RequestRouter {
     }
 
     void recordIfUnexpected(String name, RuntimeException failure) {
-        if (failure instanceof ContainerException error
-                && DamageIsContained.reportsDamage(error.getMessage())) {
+        if (failure instanceof ContainerException error && DamageIsContained.reportsDamage(error.getMessage())) {
             return;
         }
         if (!(failure instanceof ContainerException refusal) || UNEXPECTED_CODES.contains(refusal.getCode())) {

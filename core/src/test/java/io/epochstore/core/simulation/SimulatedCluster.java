@@ -1,6 +1,5 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.simulation.History.VerificationFailed;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.ContainerStatus;
@@ -17,6 +16,7 @@ import io.epochstore.core.layout.JournalKey;
 import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.simulation.History.Failed;
 import io.epochstore.core.simulation.History.TakeoverCompleted;
+import io.epochstore.core.simulation.History.VerificationFailed;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Futures;
 import io.epochstore.simulator.SimulatedObjectStore;
@@ -181,9 +181,12 @@ final class SimulatedCluster {
                     termination.reason() == Termination.Reason.FENCED
                             && instance.container().getStatus().epoch() == 0,
                     RarePath.CONTENDER_LOST);
-            if (termination.cause() instanceof CorruptObjectException damage && isFailedVerification(instance, damage)) {
-                history.addEvent(new VerificationFailed(node.process().getName(), damage.getKey(), history.advanceTick()));
-            } else if (termination.reason() == Termination.Reason.FAILED && !isCausedByLostSlot(instance, termination)) {
+            if (termination.cause() instanceof CorruptObjectException damage
+                    && isFailedVerification(instance, damage)) {
+                history.addEvent(
+                        new VerificationFailed(node.process().getName(), damage.getKey(), history.advanceTick()));
+            } else if (termination.reason() == Termination.Reason.FAILED
+                    && !isCausedByLostSlot(instance, termination)) {
                 history.addEvent(new Failed(
                         "instance on " + node.process().getName() + " at " + simulation.getElapsedTime(),
                         termination.cause()));
@@ -195,11 +198,14 @@ final class SimulatedCluster {
     private static boolean isFailedVerification(Instance instance, CorruptObjectException damage) {
         TakeoverHint position = instance.container().getStatus().hint();
         ChunkKey key = ChunkKey.parse(damage.getKey()).orElse(null);
-        return !damage.isMissing() && key != null && key.epoch() == position.epoch() && switch (key) {
-            case JournalKey slot -> slot.offset() >= position.journalOffset();
-            case LogKey slot -> slot.offset() >= position.logOffset();
-            default -> damage.getDetail().equals("it exists with content that its owner did not write");
-        };
+        return !damage.isMissing()
+                && key != null
+                && key.epoch() == position.epoch()
+                && switch (key) {
+                    case JournalKey slot -> slot.offset() >= position.journalOffset();
+                    case LogKey slot -> slot.offset() >= position.logOffset();
+                    default -> damage.getDetail().equals("it exists with content that its owner did not write");
+                };
     }
 
     /** An owner whose create found an object that the store then lost cannot tell whether it was a seal. */

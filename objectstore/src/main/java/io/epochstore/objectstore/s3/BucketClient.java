@@ -24,6 +24,7 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
  */
 final class BucketClient implements AutoCloseable {
     private final StoreUri uri;
+    private final BucketEndpoint endpoint;
     private final String bucketPath;
     private final RequestSigner signer;
     private final HttpTransport transport;
@@ -41,12 +42,17 @@ final class BucketClient implements AutoCloseable {
             Clock clock,
             String clientName) {
         this.uri = uri;
+        this.endpoint = endpoint;
         this.bucketPath = endpoint.url().getRawPath();
         this.signer = new RequestSigner(endpoint, credentials);
         this.transport = transport;
         this.clock = clock;
         this.storeClock = new StoreClock(clock);
         this.userAgent = "epochstore app/" + SdkHttpUtils.urlEncode(clientName);
+    }
+
+    BucketEndpoint getEndpoint() {
+        return endpoint;
     }
 
     StoreUri getUri() {

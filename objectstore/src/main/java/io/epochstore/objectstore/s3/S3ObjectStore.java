@@ -108,6 +108,11 @@ final class S3ObjectStore implements ObjectStore {
         return "s3://" + client.getUri().bucket() + "/" + keyPrefix;
     }
 
+    @Override
+    public String getEndpoint() {
+        return client.getEndpoint().url().toString();
+    }
+
     private S3Call<CreateResult> newCreateCall(String key, ByteBuf content) {
         checkArgument(content.isReadable(), "content of %s is empty", key);
         S3Request request = client.newObjectRequest(HttpMethod.PUT, key)

@@ -8,8 +8,8 @@ import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.protocol.v1.peer.StoreIdentity;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -86,13 +86,18 @@ public final class ClusterOperations {
      * Discards all evidence of what the store must contain, and waits for a limited time until the containers have
      * reopened. A damaged container never does.
      */
-    public void acceptRestore(List<String> bucketNames, long expectedVersion) {
+    public void acceptRestore(StoreIdentity storeAttributes, long expectedVersion) {
         coordinator.updateAssignment(coordinator::getView, assignment -> {
             long version = assignment.getRestoreCount() + 1;
             checkVersion("the restore count", OptionalLong.of(expectedVersion), version);
             assignment.setRestoreCount(version);
             if (assignment.hasStoreIdentity()) {
-                assignment.getStoreIdentityBuilder().clearBucketNames().addAllBucketNames(bucketNames);
+                assignment
+                        .getStoreIdentityBuilder()
+                        .clearCreationTimesMillis()
+                        .clearEndpointHashes()
+                        .clearBucketNames()
+                        .mergeFrom(storeAttributes);
             }
             assignment
                     .getContainersBuilderList()

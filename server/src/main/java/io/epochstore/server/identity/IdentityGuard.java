@@ -12,6 +12,7 @@ import io.epochstore.runtime.Backoff;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.TaskScope;
 import io.epochstore.server.assignment.ClusterOperations;
+import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.CoordinationException;
 import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.controller.ClusterAgent;
@@ -40,6 +41,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
 
     private final TaskScope tasks;
     private final IdentityContext context;
+    private final CopyCheck copyCheck;
     private final JoinCheck joinCheck;
     private final EnsembleArbiter arbiter;
     private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
@@ -63,7 +65,8 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
                 .<ObjectStore>map(bucket -> new RetryingObjectStore(bucket, scoped, RetryPolicy.BOUNDED))
                 .toList();
         this.context = new IdentityContext(self, clusterId, retryingBuckets, coordinator, scoped);
-        this.joinCheck = new JoinCheck(context, transport);
+        this.copyCheck = new CopyCheck(context);
+        this.joinCheck = new JoinCheck(context, transport, copyCheck);
         this.arbiter = new EnsembleArbiter(context);
     }
 
@@ -115,7 +118,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
 
     /** Accepts the present content of this node's store as the cluster's data. Blocks. */
     public void acceptRestore(long expectedVersion) {
-        new ClusterOperations(context.coordinator()).acceptRestore(context.getBucketNames(), expectedVersion);
+        new ClusterOperations(context.coordinator()).acceptRestore(copyCheck.readAttributes(), expectedVersion);
         LOG.warn("An operator has accepted the store {} as a restore", context.getBucketNames());
     }
 
@@ -146,7 +149,11 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
                 return false;
             }
             searchRecordsAfterRestore();
-            return arbiter.tryAcquireStore() && joinCheck.hasJoined(context.readFreshView());
+            if (!arbiter.tryAcquireStore()) {
+                return false;
+            }
+            ClusterView view = context.readFreshView();
+            return joinCheck.hasJoined(view) && copyCheck.tryRecordStore(view);
         } catch (IdentityConflictException exception) {
             setConflict(Optional.ofNullable(exception.getMessage()));
         } catch (ObjectStoreException exception) {

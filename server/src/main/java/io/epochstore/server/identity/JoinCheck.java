@@ -2,22 +2,15 @@ package io.epochstore.server.identity;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.core.layout.ContainerStore;
-import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.core.layout.FencedException;
-import io.epochstore.core.layout.Rereader;
-import io.epochstore.core.takeover.Takeover;
-import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.StoreIdentity;
 import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
 import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.server.assignment.ClusterView;
-import io.epochstore.server.assignment.EpochPositions;
 import io.epochstore.server.identity.JoinVerification.Outcome;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Establishes that this node and the members of its cluster use the same buckets.
@@ -30,10 +23,9 @@ final class JoinCheck {
     /** Some stores answer 404 for an existing key around a restart, so one absent object is no proof. */
     private static final int MAX_ABSENT_COUNT = 3;
 
-    private static final int MAX_CONCURRENT_CLAIM_CHECKS = 4;
-
     private final IdentityContext context;
     private final JoinTransport transport;
+    private final CopyCheck copyCheck;
 
     /** The incarnation of the founder whose buckets this node uses, or 0. */
     private volatile long joinedFounder;
@@ -41,9 +33,10 @@ final class JoinCheck {
     /** Confined to the task that calls {@link #tryJoin}. */
     private int absentCount;
 
-    JoinCheck(IdentityContext context, JoinTransport transport) {
+    JoinCheck(IdentityContext context, JoinTransport transport, CopyCheck copyCheck) {
         this.context = context;
         this.transport = transport;
+        this.copyCheck = copyCheck;
     }
 
     boolean hasJoined(ClusterView view) {
@@ -105,59 +98,16 @@ final class JoinCheck {
         if (getFounder(view) != previousFounder) {
             return false;
         }
-        Assignment.Builder next = view.assignment().toBuilder();
-        if (!next.hasStoreIdentity()) {
-            next.getStoreIdentityBuilder()
-                    .setEnsembleId(context.environment().random().nextLong());
-        } else if (!next.getStoreIdentity().getBucketNamesList().equals(context.getBucketNames())) {
-            verifyCompleteCopy(view);
+        StoreIdentity.Builder identity = copyCheck.verifyStore(view).setFounder(context.self());
+        if (!view.assignment().hasStoreIdentity()) {
+            identity.setEnsembleId(context.environment().random().nextLong());
         }
-        next.getStoreIdentityBuilder()
-                .setFounder(context.self())
-                .clearBucketNames()
-                .addAllBucketNames(context.getBucketNames());
+        Assignment.Builder next = view.assignment().toBuilder().setStoreIdentity(identity);
         if (!context.getScheduler().await(context.coordinator().compareAndSetAssignment(view, next.build()))) {
             return false;
         }
         joinedFounder = context.self().getIncarnation();
         return true;
-    }
-
-    /** Only a graceful stop records the final position of each container, against which a copy can be checked. */
-    private void verifyCompleteCopy(ClusterView view) {
-        if (!view.assignment().getContainersList().stream()
-                .allMatch(entry -> entry.getHint().getSealed())) {
-            throw newCopyError(view, "the cluster did not stop gracefully");
-        }
-        ObjectStore store = context.createStripedStore();
-        try {
-            Parallel.forEach(
-                    context.getScheduler(),
-                    "verify-claim",
-                    MAX_CONCURRENT_CLAIM_CHECKS,
-                    IntStream.range(0, view.assignment().getContainersCount())
-                            .boxed()
-                            .toList(),
-                    containerId -> new Takeover(
-                                    new ContainerStore(
-                                            store,
-                                            context.clusterId(),
-                                            containerId,
-                                            Rereader.withBackoff(context.environment())),
-                                    context.environment())
-                            .recoverReadOnly(EpochPositions.toHint(
-                                    view.getContainer(containerId).getHint(), view)));
-        } catch (CorruptObjectException | FencedException failure) {
-            throw newCopyError(view, String.valueOf(failure.getMessage()));
-        }
-    }
-
-    private IdentityConflictException newCopyError(ClusterView view, String reason) {
-        return new IdentityConflictException("the cluster last used the store "
-                + view.assignment().getStoreIdentity().getBucketNamesList() + ", and its copy "
-                + context.getBucketNames()
-                + " may lack acknowledged appends: " + reason
-                + ". Correct the setting 'store', or run 'epochstore cluster accept-restore'");
     }
 
     private static long getFounder(ClusterView view) {

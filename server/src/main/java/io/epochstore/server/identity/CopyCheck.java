@@ -1,0 +1,173 @@
+package io.epochstore.server.identity;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.layout.BucketBehindException;
+import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.layout.ContainerStore;
+import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.EnsembleRecords;
+import io.epochstore.core.layout.FencedException;
+import io.epochstore.core.layout.Rereader;
+import io.epochstore.core.takeover.Takeover;
+import io.epochstore.core.takeover.TakeoverBudget;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.StoreIdentity;
+import io.epochstore.runtime.Parallel;
+import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.assignment.EpochPositions;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Tells a cluster's store from a copy when no member runs. A founder on an old copy would serve the containers that are
+ * not behind, after which neither store would have every acknowledged append. Thread-safe; all methods block.
+ */
+final class CopyCheck {
+    /** Permanent objects. A copy changes the creation times of both; the restore of one damaged object does not. */
+    private static final List<String> MARKER_KEYS = List.of(ClusterRecord.KEY, EnsembleRecords.KEY_PREFIX + 1);
+
+    private static final int MAX_ENDPOINT_COUNT = 32;
+    private static final int MAX_CONCURRENT_RECOVERIES = 16;
+    private static final long RECOVERY_BUDGET_BYTES = 32L << 20;
+
+    private final IdentityContext context;
+    private final ObjectStore store;
+    private final int endpointHash;
+
+    CopyCheck(IdentityContext context) {
+        this.context = context;
+        this.store = context.createStripedStore();
+        this.endpointHash = context.buckets().stream()
+                .map(ObjectStore::getEndpoint)
+                .toList()
+                .hashCode();
+    }
+
+    /**
+     * Returns the identity in {@code view}, changed to describe this node's store.
+     *
+     * @throws IdentityConflictException if that store may be a copy that lacks acknowledged appends
+     */
+    StoreIdentity.Builder verifyStore(ClusterView view) {
+        StoreIdentity.Builder identity = view.assignment().getStoreIdentity().toBuilder();
+        List<Long> creationTimes = readCreationTimes();
+        if (view.assignment().hasStoreIdentity()) {
+            if (isCopy(identity, creationTimes)) {
+                verifyCompleteCopy(view);
+                identity.clearCreationTimesMillis().clearEndpointHashes();
+            } else if (!identity.getEndpointHashesList().contains(endpointHash)) {
+                // This is a replica that preserves creation times, or another route to the same store.
+                verifyContainers(view, BucketBehindException.class);
+            }
+        }
+        addAttributes(identity, creationTimes);
+        return identity.clearBucketNames().addAllBucketNames(context.getBucketNames());
+    }
+
+    /**
+     * Adds what {@code view} lacks about the store of this node, which has joined its founder. Returns false if the
+     * assignment has changed since {@code view}.
+     */
+    boolean tryRecordStore(ClusterView view) {
+        StoreIdentity identity = view.assignment().getStoreIdentity();
+        if (identity.getCreationTimesMillisCount() == MARKER_KEYS.size() && !needsEndpoint(identity)) {
+            return true;
+        }
+        Assignment.Builder next = view.assignment().toBuilder();
+        addAttributes(next.getStoreIdentityBuilder(), readCreationTimes());
+        return next.getStoreIdentity().equals(identity)
+                || context.getScheduler().await(context.coordinator().compareAndSetAssignment(view, next.build()));
+    }
+
+    /** Returns the bucket names, creation times and endpoints of this node's store. */
+    StoreIdentity readAttributes() {
+        StoreIdentity.Builder identity = StoreIdentity.newBuilder().addAllBucketNames(context.getBucketNames());
+        addAttributes(identity, readCreationTimes());
+        return identity.build();
+    }
+
+    private void addAttributes(StoreIdentity.Builder identity, List<Long> creationTimes) {
+        if (creationTimes.size() >= identity.getCreationTimesMillisCount()) {
+            identity.clearCreationTimesMillis().addAllCreationTimesMillis(creationTimes);
+        }
+        if (needsEndpoint(identity.build())) {
+            identity.addEndpointHashes(endpointHash);
+        }
+    }
+
+    private boolean needsEndpoint(StoreIdentity identity) {
+        return identity.getEndpointHashesCount() < MAX_ENDPOINT_COUNT
+                && !identity.getEndpointHashesList().contains(endpointHash);
+    }
+
+    private boolean isCopy(StoreIdentity.Builder identity, List<Long> creationTimes) {
+        return !identity.getBucketNamesList().equals(context.getBucketNames())
+                || (identity.getCreationTimesMillisCount() > 0
+                        && Collections.disjoint(identity.getCreationTimesMillisList(), creationTimes));
+    }
+
+    private List<Long> readCreationTimes() {
+        return Parallel.map(
+                        context.getScheduler(), "read-marker", MARKER_KEYS.size(), MARKER_KEYS, this::readCreationTime)
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<Long> readCreationTime(String key) {
+        return store.read(key, ByteRange.of(0, 1)).map(content -> {
+            try (content) {
+                return content.creationTimeMillis();
+            }
+        });
+    }
+
+    /** Only a graceful stop records the final position of each container, against which a copy can be checked. */
+    private void verifyCompleteCopy(ClusterView view) {
+        if (!view.assignment().getContainersList().stream()
+                .allMatch(entry -> entry.getHint().getSealed())) {
+            throw newCopyError(view, "the cluster did not stop gracefully");
+        }
+        verifyContainers(view, RuntimeException.class);
+    }
+
+    /** Recovers each container against its evidence, and refuses the store for a failure of {@code refusedType}. */
+    private void verifyContainers(ClusterView view, Class<? extends RuntimeException> refusedType) {
+        var budget = new TakeoverBudget(RECOVERY_BUDGET_BYTES);
+        List<Integer> containerIds = IntStream.range(0, view.assignment().getContainersCount())
+                .boxed()
+                .toList();
+        Parallel.forEach(
+                context.getScheduler(), "verify-claim", MAX_CONCURRENT_RECOVERIES, containerIds, containerId -> {
+                    TakeoverHint hint =
+                            EpochPositions.toHint(view.getContainer(containerId).getHint(), view);
+                    if (!hint.isEvidence()) {
+                        return;
+                    }
+                    var containerStore = new ContainerStore(
+                            store, context.clusterId(), containerId, Rereader.withBackoff(context.environment()));
+                    TakeoverBudget.Account account = budget.openAccount(0);
+                    try {
+                        new Takeover(containerStore, context.environment(), account).recoverReadOnly(hint);
+                    } catch (CorruptObjectException | FencedException failure) {
+                        if (refusedType.isInstance(failure)) {
+                            throw newCopyError(view, String.valueOf(failure.getMessage()));
+                        }
+                    } finally {
+                        account.close();
+                    }
+                });
+    }
+
+    private IdentityConflictException newCopyError(ClusterView view, String reason) {
+        return new IdentityConflictException("the cluster last used the store "
+                + view.assignment().getStoreIdentity().getBucketNamesList() + ", and its copy "
+                + context.getBucketNames()
+                + " may lack acknowledged appends: " + reason
+                + ". Correct the setting 'store', or run 'epochstore cluster accept-restore'");
+    }
+}
