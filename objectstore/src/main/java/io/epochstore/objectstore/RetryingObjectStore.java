@@ -56,8 +56,20 @@ public final class RetryingObjectStore extends ForwardingObjectStore {
 
     private CreateResult attemptCreate(String key, ByteBuf content, long attempt) {
         // A server that finds the key present may reset the connection during the upload, on every attempt.
-        return attempt > ATTEMPTS_BEFORE_PROBING && delegate.exists(key)
+        return attempt > ATTEMPTS_BEFORE_PROBING && probeKey(key)
                 ? CreateResult.ALREADY_EXISTS
                 : delegate.create(key, content);
+    }
+
+    /** Returns whether {@code key} is known to exist. A refused read must not fail a create that the store may accept. */
+    private boolean probeKey(String key) {
+        try {
+            return delegate.exists(key);
+        } catch (ObjectStoreException failure) {
+            if (failure.getKind() != ObjectStoreException.Kind.REJECTED) {
+                throw failure;
+            }
+            return false;
+        }
     }
 }

@@ -127,6 +127,22 @@ class TransientReadErrorTest {
     }
 
     @Test
+    void refusedProbeOfARetriedCreateDoesNotEndTheEpoch() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.store.setFaultInjector(request ->
+                    request.operation() == Operation.READ ? TestCluster.REJECTION : new StoreFault.LoseResponse());
+            CompletableFuture<Long> offset = cluster.startAppend(container, writer.newAppend(1, "a"));
+            cluster.sleepMillis(60_000);
+            cluster.clearFaults();
+
+            assertThat(cluster.await(offset)).isZero();
+            assertServesEpoch(container, 1);
+        });
+    }
+
+    @Test
     void refusedChunkFailsOnlyItsReads() {
         runScenario(cluster -> {
             Writer writer = writeSegment(cluster);
