@@ -42,7 +42,7 @@ them again. `eachRestoreInPlaceNeedsAcceptance` exposed that interval. The accep
 | `ParserFuzzTarget` | It had lost its seeds of format 1 | It has an epoch record and a table block of format 1 |
 | The verifier's `GarbageIsDeleted` | As strict: exactly two journal slots, and consecutive | Unchanged |
 
-Rejecting every stop after read faults failed 9 of 2,000 seeds. In each, a create found the owner's object present, and its rereads were
+Rejecting every stop after read faults failed 10 of 2,000 seeds. In each, a create found the owner's object present, and its rereads were
 corrupt. One was a pack, which the looser check did not excuse either. So a read error can end an epoch, after 30 s. The product was left
 so: the owner cannot tell this from a corrupt object, acknowledges nothing that depends on it, and would otherwise wait for ever.
 
