@@ -46,6 +46,8 @@ One container on one or two nodes, with ZooKeeper, the emulator, the CLI and the
 - Both reread timeouts shared one sum of delays, so one corrupt response after many 404s or 403s counted as lasting. In seed 1,594
   that ended an epoch. Each timeout now has its own sum.
 - A retried create probes its key with a GET, and a 403 for that GET still ended the epoch (seed 636). The create now continues.
+- An owner that verified its own create still stopped after 30 s of corrupt responses. It now rereads without limit. Absence keeps its
+  timeout of two minutes, since only a takeover recovers from a slot that is really lost.
 - The simulation allowed ten minutes for the status to clear. A mutant that never cleared it survived 1,122 seeds, so it now allows 30 s,
   and the mutant fails at seed 24.
 

@@ -34,7 +34,7 @@ them again. `eachRestoreInPlaceNeedsAcceptance` exposed that interval. The accep
 |---|---|---|
 | `DamageIsContained` | One fault of a key excused every error that named it, of any kind, on any node, at any time | The same node must have received that kind of fault. For a query on an owner, no successful read may lie between the fault and the request |
 | `UNAVAILABLE` | It passed without naming an object | It fails the run |
-| An owner that stops on its own slot | One faulty read at any time excused it | It needs a lost journal slot, or 60 consecutive faulty reads |
+| An owner that stops on its own slot | One faulty read at any time excused it | It needs a lost journal slot |
 | `StoreMonitor` | A lost *record* excused a claim without a seal in its slot | Only a lost seal does |
 | The copy for `fsck` | It regains only objects that were lost on purpose | Unchanged |
 | `WritersAreRemembered` | Stricter: only a requested removal excuses lost state | Unchanged |
@@ -43,8 +43,8 @@ them again. `eachRestoreInPlaceNeedsAcceptance` exposed that interval. The accep
 | The verifier's `GarbageIsDeleted` | As strict: exactly two journal slots, and consecutive | Unchanged |
 
 Rejecting every stop after read faults failed 10 of 2,000 seeds. In each, a create found the owner's object present, and its rereads were
-corrupt. One was a pack, which the looser check did not excuse either. So a read error can end an epoch, after 30 s. The product was left
-so: the owner cannot tell this from a corrupt object, acknowledges nothing that depends on it, and would otherwise wait for ever.
+corrupt. One was a pack, which the looser check did not excuse either. So a read error could end an epoch, after 30 s. The check first
+excused that. The owner now [rereads until it is fenced](damage-containment.md), and the excuse is removed.
 
 Requiring a recent faulty read for every error was wrong, and failed 57 of 2,000 seeds: a blocked takeover, a blocked publication and
 maintenance repeat a recorded failure without reading.

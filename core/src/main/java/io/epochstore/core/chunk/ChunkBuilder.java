@@ -6,6 +6,7 @@ import io.epochstore.core.layout.Checksums;
 import io.epochstore.core.layout.ChunkKey;
 import io.epochstore.core.layout.ContainerStore;
 import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.layout.Envelope;
 import io.epochstore.core.layout.FencedException;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ChecksummedBuffer;
@@ -69,9 +70,13 @@ public final class ChunkBuilder implements AutoCloseable {
         if (createObject() == CreateResult.ALREADY_EXISTS) {
             // An earlier attempt whose response was lost may have created the object.
             store.verifyExistingObject(key, ByteRange.ofSuffix(footer.length), stored -> {
-                if (!Arrays.equals(stored, footer)) {
-                    throw new CorruptObjectException(key, "it exists with content that its owner did not write");
+                int mismatchIndex = Arrays.mismatch(stored, footer);
+                if (mismatchIndex >= footer.length - Integer.BYTES) {
+                    // The envelope's checksum does not cover the length that follows it.
+                    throw new CorruptObjectException(key, "its footer has a wrong length");
                 }
+                var _ = Envelope.decode(store.clusterId(), key, stored);
+                return mismatchIndex < 0;
             });
         }
         return sizeBytes;

@@ -10,7 +10,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -21,6 +21,9 @@ import java.util.function.Supplier;
 public record ContainerStore(ObjectStore objects, UUID clusterId, int containerId, Rereader rereader) {
     /** The store has just confirmed the object, and a failure stops the epoch, so this outlasts a restart of the store. */
     private static final Duration CREATED_OBJECT_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
+    private static final String FOREIGN_CONTENT_DETAIL = "it exists with content that this owner did not write";
 
     /** Creates a store with {@link Rereader#NONE}. */
     public ContainerStore(ObjectStore objects, UUID clusterId, int containerId) {
@@ -68,19 +71,46 @@ public record ContainerStore(ObjectStore objects, UUID clusterId, int containerI
     }
 
     /**
-     * Passes {@code range} of {@code key}, which its owner's create found present, to {@code verifyContent}, and fails as
-     * {@link #rereadAsOwner} does. Blocks.
+     * Confirms that {@code key}, which its owner's create found present, has that owner's content. Blocks. A corrupt or refused
+     * response is repeated without limit, as in a store outage. Absence has a timeout, since only a takeover recovers from a
+     * lost slot.
+     *
+     * @param isOwnContent receives {@code range} of the object, and throws {@link CorruptObjectException} if it is invalid
+     * @throws FencedException if the object is unreadable, and a later epoch exists
      */
-    public void verifyExistingObject(ChunkKey key, ByteRange range, Consumer<byte[]> verifyContent) {
-        rereader.rereadOnFailure(CREATED_OBJECT_TIMEOUT, () -> {
-            Optional<byte[]> stored = objects.readBytes(key.format(), range);
-            if (stored.isEmpty()) {
-                throwIfSuperseded(key.epoch());
-                throw CorruptObjectException.forMissingObject(key, "a create found it present");
-            }
-            verifyContent.accept(stored.get());
-            return stored;
-        });
+    public void verifyExistingObject(ChunkKey key, ByteRange range, Predicate<byte[]> isOwnContent) {
+        boolean matches = rereader.rereadOnFailure(
+                CREATED_OBJECT_TIMEOUT,
+                () -> rereader.rereadOnFailure(NO_TIMEOUT, () -> compareContent(key, range, isOwnContent))
+                        .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "a create found it present")));
+        if (!matches) {
+            throw new CorruptObjectException(key, FOREIGN_CONTENT_DETAIL);
+        }
+    }
+
+    /** Makes one attempt, and returns empty if the object is absent. */
+    private Optional<Boolean> compareContent(ChunkKey key, ByteRange range, Predicate<byte[]> isOwnContent) {
+        Optional<Boolean> matches;
+        try {
+            matches = objects.readBytes(key.format(), range).map(isOwnContent::test);
+        } catch (CorruptObjectException failure) {
+            probeNextEpoch(key.epoch());
+            throw failure.isRefused()
+                    ? failure
+                    : new CorruptObjectException(key, FOREIGN_CONTENT_DETAIL + ": " + failure.getDetail());
+        }
+        if (matches.isEmpty()) {
+            probeNextEpoch(key.epoch());
+        }
+        return matches;
+    }
+
+    private void probeNextEpoch(long epoch) {
+        try {
+            throwIfSuperseded(epoch);
+        } catch (CorruptObjectException _) {
+            // A refused probe proves nothing, and the next attempt repeats it.
+        }
     }
 
     /** Blocks for one GET, and throws {@link FencedException} if the epoch after {@code epoch} exists. */

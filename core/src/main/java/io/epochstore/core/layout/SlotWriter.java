@@ -41,12 +41,12 @@ public final class SlotWriter {
                 ByteBufUtil.getBytes(content, content.readerIndex(), Envelope.readLength(key.format(), prefix));
         store.verifyExistingObject(key, ByteRange.of(0, expected.length), stored -> {
             if (Arrays.equals(stored, expected)) {
-                return;
+                return true;
             }
             if (Envelope.isSeal(store.clusterId(), key, stored)) {
                 throw new FencedException(key, "the slot is sealed");
             }
-            throw new CorruptObjectException(key, "it holds neither a seal nor its owner's content");
+            return false;
         });
     }
 }

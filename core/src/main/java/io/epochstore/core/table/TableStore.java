@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
 import io.epochstore.core.layout.ContainerStore;
-import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.TableChunkDescriptor;
 import io.epochstore.core.layout.TableKey;
 import io.epochstore.core.table.BlockLoader.CacheMode;
@@ -164,9 +163,11 @@ public final class TableStore {
         TableKey key = chunk.descriptor().key();
         if (store.createObject(key, chunk.bytes()) == CreateResult.ALREADY_EXISTS) {
             store.verifyExistingObject(key, ByteRange.all(), stored -> {
-                if (!Arrays.equals(stored, chunk.bytes())) {
-                    throw new CorruptObjectException(key, "it exists with content that this owner did not write");
+                boolean matches = Arrays.equals(stored, chunk.bytes());
+                if (!matches) {
+                    TableChunkDecoder.decodeRows(store.clusterId(), key, stored);
                 }
+                return matches;
             });
         }
         BlockIndex index = chunk.index();

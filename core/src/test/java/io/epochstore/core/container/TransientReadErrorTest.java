@@ -21,11 +21,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wrong or refused responses for intact objects. */
 class TransientReadErrorTest {
@@ -138,6 +140,37 @@ class TransientReadErrorTest {
             cluster.clearFaults();
 
             assertThat(cluster.await(offset)).isZero();
+            assertServesEpoch(container, 1);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/log/", "/journal/", "/pack/", "/table/"})
+    void createWithALostResponseOutlastsMinutesOfCorruptAndRefusedReads(String keyPart) {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            Set<String> createdKeys = new HashSet<>();
+            var readFault = new AtomicReference<StoreFault>(new StoreFault.CorruptResponse());
+            cluster.store.setFaultInjector(request -> {
+                if (request.operation() == Operation.CREATE
+                        && request.key().contains(keyPart)
+                        && createdKeys.add(request.key())) {
+                    return new StoreFault.LoseResponse();
+                }
+                return request.operation() == Operation.READ && createdKeys.contains(request.key())
+                        ? readFault.get()
+                        : new StoreFault.None();
+            });
+            CompletableFuture<Long> offset = cluster.startAppend(container, writer.newAppend(1, "a"));
+            cluster.sleepMillis(180_000);
+            readFault.set(TestCluster.REJECTION);
+            cluster.sleepMillis(180_000);
+            cluster.clearFaults();
+
+            assertThat(createdKeys).isNotEmpty();
+            assertThat(cluster.await(offset)).isZero();
+            cluster.await(container.checkpointNow());
             assertServesEpoch(container, 1);
         });
     }

@@ -4,7 +4,6 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.simulation.History.DamageReported;
 import io.epochstore.core.simulation.History.DamagedObjectRead;
 import io.epochstore.core.simulation.History.ObjectLost;
-import io.epochstore.core.simulation.History.VerificationFailed;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -16,9 +15,6 @@ final class DamageIsContained implements Invariant {
     private static final Set<String> WRITER_REQUESTS = Set.of("open-writer", "append");
     private static final Set<String> MAINTENANCE_REQUESTS = Set.of("audit", "checkpoint", "compact");
 
-    /** An owner rereads a corrupt object of its own for 30 s, with delays of at most 500 ms. */
-    private static final int MIN_VERIFICATION_READS = 60;
-
     static boolean reportsDamage(String message) {
         return DAMAGE_MESSAGE.matcher(message).lookingAt();
     }
@@ -27,19 +23,6 @@ final class DamageIsContained implements Invariant {
     public void checkHistory(History history) {
         List<ObjectLost> losses = history.getEvents(ObjectLost.class);
         List<DamagedObjectRead> reads = history.getEvents(DamagedObjectRead.class);
-        for (VerificationFailed failure : history.getEvents(VerificationFailed.class)) {
-            long failedReadCount = reads.reversed().stream()
-                    .filter(read -> read.tick() < failure.tick()
-                            && read.key().equals(failure.key())
-                            && read.nodeName().equals(failure.nodeName()))
-                    .takeWhile(read -> !read.condition().isEmpty())
-                    .count();
-            require(
-                    failedReadCount >= MIN_VERIFICATION_READS,
-                    "%s after only %s failed reads",
-                    failure,
-                    failedReadCount);
-        }
         for (DamageReported report : history.getEvents(DamageReported.class)) {
             Matcher matcher = DAMAGE_MESSAGE.matcher(report.message());
             require(matcher.lookingAt(), "%s names no object", report);

@@ -128,9 +128,6 @@ final class History {
     /** An instance stopped for a reason other than fencing, or a request failed with an error that no fault explains. */
     record Failed(String description, Throwable cause) implements Event {}
 
-    /** An owner stopped because it could not verify the object {@code key}, which its create had found present. */
-    record VerificationFailed(String nodeName, String key, long tick) implements Event {}
-
     /** An object that the store was made to lose. */
     record ObjectLost(String key) implements Event {}
 

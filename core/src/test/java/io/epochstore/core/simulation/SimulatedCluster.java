@@ -13,10 +13,8 @@ import io.epochstore.core.layout.CorruptObjectException;
 import io.epochstore.core.layout.EpochKey;
 import io.epochstore.core.layout.Format;
 import io.epochstore.core.layout.JournalKey;
-import io.epochstore.core.layout.LogKey;
 import io.epochstore.core.simulation.History.Failed;
 import io.epochstore.core.simulation.History.TakeoverCompleted;
-import io.epochstore.core.simulation.History.VerificationFailed;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Futures;
 import io.epochstore.simulator.SimulatedObjectStore;
@@ -181,31 +179,13 @@ final class SimulatedCluster {
                     termination.reason() == Termination.Reason.FENCED
                             && instance.container().getStatus().epoch() == 0,
                     RarePath.CONTENDER_LOST);
-            if (termination.cause() instanceof CorruptObjectException damage
-                    && isFailedVerification(instance, damage)) {
-                history.addEvent(
-                        new VerificationFailed(node.process().getName(), damage.getKey(), history.advanceTick()));
-            } else if (termination.reason() == Termination.Reason.FAILED
-                    && !isCausedByLostSlot(instance, termination)) {
+            if (termination.reason() == Termination.Reason.FAILED && !isCausedByLostSlot(instance, termination)) {
                 history.addEvent(new Failed(
                         "instance on " + node.process().getName() + " at " + simulation.getElapsedTime(),
                         termination.cause()));
             }
         });
         return instance;
-    }
-
-    private static boolean isFailedVerification(Instance instance, CorruptObjectException damage) {
-        TakeoverHint position = instance.container().getStatus().hint();
-        ChunkKey key = ChunkKey.parse(damage.getKey()).orElse(null);
-        return !damage.isMissing()
-                && key != null
-                && key.epoch() == position.epoch()
-                && switch (key) {
-                    case JournalKey slot -> slot.offset() >= position.journalOffset();
-                    case LogKey slot -> slot.offset() >= position.logOffset();
-                    default -> damage.getDetail().equals("it exists with content that its owner did not write");
-                };
     }
 
     /** An owner whose create found an object that the store then lost cannot tell whether it was a seal. */
