@@ -42,7 +42,6 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
     private final Http2ConnectionHandler handler;
     private final Http2Connection.PropertyKey streamKey;
     private @Nullable ClientConnection connection;
-    private @Nullable ReadBufferCompactor compactor;
 
     private InboundFrameMeter(Http2ConnectionHandler handler) {
         super(handler.decoder().frameListener());
@@ -67,7 +66,6 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
     public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) throws Http2Exception {
         if (connection == null) {
             connection = context.pipeline().get(ClientConnection.class);
-            compactor = context.pipeline().get(ReadBufferCompactor.class);
             context.pipeline()
                     .addBefore(context.name(), null, new OutboundFrameMeter(connection, this::recordSentBytes));
         }
@@ -130,17 +128,19 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
             return data.readableBytes() + padding;
         }
         // A slice would retain a whole socket buffer, which can be a million times the size of the charge.
-        ByteBuf frame = requireNonNull(compactor).retainFrame(context.alloc(), data);
+        ByteBuf copy = context.alloc()
+                .ioBuffer(data.readableBytes())
+                .writeBytes(data, data.readerIndex(), data.readableBytes());
         try {
-            requests.recordFrame(frame);
-            int processedBytes = listener.onDataRead(context, streamId, frame, padding, endOfStream);
+            requests.recordFrame(copy);
+            int processedBytes = listener.onDataRead(context, streamId, copy, padding, endOfStream);
             requests.chargeRetainedBytes();
             return processedBytes;
         } catch (StatusException refusal) {
             abortStream(context, stream, refusal.getStatus());
             return 0; // Closing a stream returns all its bytes to the connection's window.
         } finally {
-            frame.release();
+            copy.release();
         }
     }
 
