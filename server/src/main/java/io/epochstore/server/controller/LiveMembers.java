@@ -85,6 +85,15 @@ final class LiveMembers {
         return countOthers(activeMembers, member) >= countOthers(impairedMembers, member);
     }
 
+    /**
+     * Like {@link #isFaultLocal}, but ignores reports. They are no evidence about the store, and any one client could otherwise
+     * keep containers on a stalled {@code member} by reporting the others.
+     */
+    boolean isStallLocal(long member) {
+        return countOthers(selectMembers(other -> receivesAppends(other) && !isFailedOrWaiting(other)), member)
+                >= countOthers(selectMembers(this::isFailedOrWaiting), member);
+    }
+
     /** Returns whether at least half of the other members are active. */
     boolean areOthersActive(long member) {
         return 2 * countOthers(activeMembers, member) >= entries.size() - 1;
@@ -173,8 +182,12 @@ final class LiveMembers {
     }
 
     private boolean isImpaired(long member) {
+        return isFailedOrWaiting(member) || reportedMembers.contains(member);
+    }
+
+    private boolean isFailedOrWaiting(long member) {
         PeerHealth health = cluster.getHealth(member);
-        return health.isFailed() || health.isWaitingForStore() || reportedMembers.contains(member);
+        return health.isFailed() || health.isWaitingForStore();
     }
 
     private boolean isExcluded(long member) {

@@ -88,7 +88,7 @@ final class ProgressPolicy {
         if (!cluster.getHealth(member).isStalled()) {
             return;
         }
-        if (!members.isFaultLocal(member)) {
+        if (!members.isStallLocal(member)) {
             recoveryPeriod.extendDeadline(PeerHealth.STALL_TIMEOUT, cluster.nowNanos());
         }
         if (recoveryPeriod.isRunning(cluster.nowNanos())

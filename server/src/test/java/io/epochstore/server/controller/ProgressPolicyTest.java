@@ -112,6 +112,17 @@ class ProgressPolicyTest extends ControllerFixture {
     }
 
     @Test
+    void reportsOfOtherMembersDoNotPreventFailoverOfStalledContainers() {
+        heartbeatEdits.put(3L, heartbeat -> heartbeat.addReportedMembers(1).addReportedMembers(3));
+        stalls = (member, _) -> member == 2;
+        runForSeconds(7);
+
+        assertThat(countContainers(2)).isZero();
+        assertThat(getExclusions()).containsExactly(Exclusion.STALLED);
+        assertNothingMoves();
+    }
+
+    @Test
     void memberWhoseAppendsStopLosesItsContainersWithoutReport() {
         receivesAppends = (member, _) -> member != 2;
         runForSeconds(5);
