@@ -45,6 +45,7 @@ public final class ClusterAgent implements AutoCloseable {
             new CoalescingTask(this::executeUnlessClosed, this::runTick, ClusterAgent::logDefect);
     private final FailureDetector detector;
     private final Controller controller;
+    private final DuplicateDetector duplicateDetector = new DuplicateDetector();
     private PeerHealth ownHealth = PeerHealth.Missing.UNKNOWN;
     private long tickCount;
     private boolean closed;
@@ -139,6 +140,8 @@ public final class ClusterAgent implements AutoCloseable {
         coordinator.onTick();
         boolean stateChanged = localMember.onTick(isStoreSuspectedByPeer());
         detector.onTick();
+        var cluster = new Observation(self, coordinator.getView(), this::getHealth, environment.clock().nanoTime());
+        duplicateDetector.pollDuplicates(cluster).forEach(DecisionLogger::logDuplicate);
         if (stateChanged || tickCount % HEARTBEAT_INTERVAL_TICKS == 0) {
             publishHeartbeat();
         } else if (coordinator.getView().assignment().getController() != self) {

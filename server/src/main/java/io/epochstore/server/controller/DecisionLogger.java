@@ -10,7 +10,6 @@ import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +31,6 @@ final class DecisionLogger {
                 new LinkedHashMap<>(Maps.uniqueIndex(cluster.view().getLiveMembers(), MemberEntry::getMember));
         for (MemberEntry entry : next.getMembersList()) {
             if (!entry.getLive()) {
-                logDuplicate(entry.getMember(), previous, next);
                 continue;
             }
             MemberEntry previousEntry = removed.remove(entry.getMember());
@@ -48,9 +46,16 @@ final class DecisionLogger {
     /** Logs what another controller has decided about {@code self}, where its operator will look first. */
     static void logOwnChanges(Member self, ClusterView previous, ClusterView current) {
         if (current.assignment().getController() != self.getIncarnation()) {
-            logDuplicate(self, previous.assignment(), current.assignment());
             logExclusionChange(self, previous.getExclusion(self), current.getExclusion(self));
         }
+    }
+
+    static void logDuplicate(DuplicateDetector.Duplicate duplicate) {
+        LOG.warn(
+                "Two processes have the node id {}. The one at {} serves nothing while the one at {} is live",
+                duplicate.waiting().getNodeId(),
+                duplicate.waiting().getPeerAddress(),
+                duplicate.live().getPeerAddress());
     }
 
     private static void logRemoval(Member member, Observation cluster) {
@@ -63,29 +68,6 @@ final class DecisionLogger {
                     health.hasStoreHealth(StoreHealth.UNREACHABLE) ? "it cannot reach the store" : cause);
         }
         LOG.info("Node {} is no longer live", member.getNodeId());
-    }
-
-    private static void logDuplicate(Member member, Assignment previous, Assignment next) {
-        // A process at the same address is a predecessor whose failure is not confirmed yet.
-        findLiveDuplicate(member, next)
-                .filter(live -> !live.getPeerAddress().equals(member.getPeerAddress()))
-                .filter(_ -> findLiveDuplicate(member, previous).isEmpty())
-                .ifPresent(live -> LOG.warn(
-                        "Two processes have the node id {}. The one at {} serves nothing while the one at {} is live",
-                        member.getNodeId(),
-                        member.getPeerAddress(),
-                        live.getPeerAddress()));
-    }
-
-    /** Returns the live process that has the node id of {@code member}, if {@code member} is another admitted one. */
-    private static Optional<Member> findLiveDuplicate(Member member, Assignment assignment) {
-        return assignment.getMembersList().stream()
-                .filter(MemberEntry::getLive)
-                .map(MemberEntry::getMember)
-                .filter(other -> other.getNodeId().equals(member.getNodeId()) && !other.equals(member))
-                .filter(_ -> assignment.getMembersList().stream()
-                        .anyMatch(entry -> entry.getMember().equals(member)))
-                .findFirst();
     }
 
     private static void logExclusionChange(Member member, Exclusion previous, Exclusion current) {
