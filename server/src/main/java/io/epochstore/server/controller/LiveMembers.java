@@ -138,6 +138,16 @@ final class LiveMembers {
         suspects.add(member);
     }
 
+    /**
+     * Records that appends stopped when their container moved to {@code member}. A client may treat a refusal as permanent, and
+     * then causes neither another refusal nor the append that would conclude a trial.
+     */
+    void recordStopAtMove(long member) {
+        if (refusingMembers.contains(member)) {
+            getState(member).confirmRefusal(cluster.nowNanos());
+        }
+    }
+
     /** Excludes {@code member}, if it is live. If only some clients cannot use it, it keeps its containers. */
     void recordFault(long member, Exclusion fault) {
         if (!entries.containsKey(member) || isExcluded(member)) {
@@ -177,7 +187,8 @@ final class LiveMembers {
         }
         // Any caller can provoke a refusal, so it only withholds containers, and never moves one or prevents a
         // failover.
-        boolean refusing = refusingMembers.contains(member) && 2 * refusingMembers.size() <= entries.size();
+        boolean refusing = (refusingMembers.contains(member) && 2 * refusingMembers.size() <= entries.size())
+                || getState(member).hasConfirmedRefusal(member, cluster.nowNanos());
         return health.isCongested() || refusing ? Availability.CONGESTED : Availability.ACCEPTING;
     }
 

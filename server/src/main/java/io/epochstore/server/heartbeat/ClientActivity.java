@@ -6,11 +6,14 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What this node has seen of clients within the silence timeout, for its heartbeats. Thread-safe. */
+/** What this node has seen of clients recently, for its heartbeats. Thread-safe. */
 public final class ClientActivity {
     private static final int RETENTION_TICKS = FailureDetector.SILENCE_TICKS;
 
-    private final AtomicLong currentTick = new AtomicLong(RETENTION_TICKS);
+    /** Lasts until the controller has detected that the refused client's appends stopped. */
+    private static final int REFUSAL_RETENTION_TICKS = 3 * RETENTION_TICKS;
+
+    private final AtomicLong currentTick = new AtomicLong(REFUSAL_RETENTION_TICKS);
     private final Map<Long, Long> reportTicksByMember = new ConcurrentSkipListMap<>();
     private volatile long appendTick;
     private volatile long refusalTick;
@@ -38,7 +41,7 @@ public final class ClientActivity {
     public void fillHeartbeat(Heartbeat.Builder heartbeat) {
         heartbeat
                 .setReceivesAppends(isRecent(appendTick))
-                .setRefusesClients(isRecent(refusalTick))
+                .setRefusesClients(currentTick.get() - refusalTick < REFUSAL_RETENTION_TICKS)
                 .addAllReportedMembers(reportTicksByMember.keySet());
     }
 

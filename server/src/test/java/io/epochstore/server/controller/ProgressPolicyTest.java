@@ -200,6 +200,25 @@ class ProgressPolicyTest extends ControllerFixture {
         assertThat(countMoves()).isPositive();
     }
 
+    @Test
+    void memberWhoseRefusalEndedAppendsIsNotBalancedUntilItRestarts() {
+        int movedId = moveContainerFromOneToTwo();
+        receivesAppends = (_, containerId) -> containerId != movedId;
+        heartbeatEdits.put(2L, heartbeat -> heartbeat.setRefusesClients(true));
+        runForSeconds(6);
+        heartbeatEdits.clear();
+        IntStream.range(0, CONTAINER_COUNT)
+                .filter(containerId -> owners[containerId] != 2)
+                .forEach(containerId -> loadsByContainer.put(containerId, 10_000_000L));
+        runForSeconds(120);
+        assertThat(countContainers(2)).isEqualTo(4);
+
+        failures.put(2L, PeerHealth.Missing.REFUSED);
+        registerMember(4, "node-2");
+        runForSeconds(60);
+        assertThat(countContainers(4)).isPositive();
+    }
+
     @Override
     void runStep() {
         for (int containerId = 0; containerId < CONTAINER_COUNT; containerId++) {
