@@ -140,7 +140,11 @@ public final class ClusterAgent implements AutoCloseable {
         coordinator.onTick();
         boolean stateChanged = localMember.onTick(isStoreSuspectedByPeer());
         detector.onTick();
-        var cluster = new Observation(self, coordinator.getView(), this::getHealth, environment.clock().nanoTime());
+        var cluster = new Observation(
+                self,
+                coordinator.getView(),
+                this::getHealth,
+                environment.clock().nanoTime());
         duplicateDetector.pollDuplicates(cluster).forEach(DecisionLogger::logDuplicate);
         if (stateChanged || tickCount % HEARTBEAT_INTERVAL_TICKS == 0) {
             publishHeartbeat();

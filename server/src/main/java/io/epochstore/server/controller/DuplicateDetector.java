@@ -27,9 +27,11 @@ final class DuplicateDetector {
             if (!entry.getLive() && cluster.getHealth(entry).isAlive()) {
                 cluster.view().getLiveMembers().stream()
                         .map(MemberEntry::getMember)
-                        .filter(live -> live.getNodeId().equals(entry.getMember().getNodeId()))
+                        .filter(live ->
+                                live.getNodeId().equals(entry.getMember().getNodeId()))
                         .map(live -> new Duplicate(entry.getMember(), live))
-                        .forEach(duplicate -> tickCounts.put(duplicate, previousCounts.getOrDefault(duplicate, 0L) + 1));
+                        .forEach(
+                                duplicate -> tickCounts.put(duplicate, previousCounts.getOrDefault(duplicate, 0L) + 1));
             }
         }
         return tickCounts.entrySet().stream()
