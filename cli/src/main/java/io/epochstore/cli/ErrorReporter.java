@@ -8,7 +8,7 @@ import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.UnavailableException;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
-import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;

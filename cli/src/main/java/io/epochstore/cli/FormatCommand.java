@@ -3,8 +3,8 @@ package io.epochstore.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.cli.config.StoreOption;
-import io.epochstore.core.layout.ClusterRecord;
-import io.epochstore.core.layout.Rereader;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;

@@ -10,7 +10,7 @@ import io.epochstore.cli.config.ListenerOptions;
 import io.epochstore.cli.config.NodeSecurityOptions;
 import io.epochstore.cli.config.Quantities;
 import io.epochstore.cli.config.SettingsLoader;
-import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;

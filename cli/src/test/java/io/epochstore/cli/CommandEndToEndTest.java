@@ -12,7 +12,7 @@ import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.SegmentInfo;
-import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;

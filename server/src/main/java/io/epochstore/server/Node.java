@@ -1,6 +1,6 @@
 package io.epochstore.server;
 
-import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Environment;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.EpochstoreClient;
-import io.epochstore.core.layout.EpochKey;
+import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.Route;
 import java.io.IOException;

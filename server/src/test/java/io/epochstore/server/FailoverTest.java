@@ -3,7 +3,7 @@ package io.epochstore.server;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.core.layout.EpochKey;
+import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.TakeoverReport;
 import java.io.IOException;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.EpochstoreClient;
-import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.core.layout.RetentionPause;
-import io.epochstore.core.layout.RetentionPauseRecords;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.RetentionPause;
+import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.objectstore.ObjectStoreException;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.EpochstoreClient;
-import io.epochstore.core.layout.ClusterRecord;
-import io.epochstore.core.layout.EnsembleRecord;
-import io.epochstore.core.layout.EnsembleRecords;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.EnsembleRecord;
+import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.InMemoryObjectStore;

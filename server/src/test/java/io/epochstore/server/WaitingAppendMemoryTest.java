@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
-import io.epochstore.core.layout.Format;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendRequest;

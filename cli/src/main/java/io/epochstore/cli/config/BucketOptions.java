@@ -2,7 +2,7 @@ package io.epochstore.cli.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.HedgePolicy;
 import io.epochstore.objectstore.HedgingObjectStore;
 import io.epochstore.objectstore.ObjectStore;

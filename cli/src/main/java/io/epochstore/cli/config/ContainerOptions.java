@@ -2,10 +2,10 @@ package io.epochstore.cli.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.core.commit.CommitPolicy;
-import io.epochstore.core.commit.CommitSettings;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.MemorySettings;
+import io.epochstore.core.write.commit.CommitPolicy;
+import io.epochstore.core.write.commit.CommitSettings;
 import io.netty.util.internal.PlatformDependent;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

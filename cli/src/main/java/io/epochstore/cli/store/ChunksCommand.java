@@ -3,8 +3,8 @@ package io.epochstore.cli.store;
 import io.epochstore.cli.config.SegmentName;
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.cli.output.ResultPrinter;
-import io.epochstore.core.inspect.StoredRange;
-import io.epochstore.core.layout.ObjectKind;
+import io.epochstore.core.format.layout.ObjectKind;
+import io.epochstore.core.tools.inspect.StoredRange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

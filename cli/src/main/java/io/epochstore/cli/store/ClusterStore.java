@@ -1,10 +1,10 @@
 package io.epochstore.cli.store;
 
 import io.epochstore.cli.config.StoreOption;
-import io.epochstore.core.inspect.StoredSegment;
-import io.epochstore.core.layout.ClusterRecord;
-import io.epochstore.core.layout.ContainerStore;
-import io.epochstore.core.layout.Rereader;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.protocol.Routing;

@@ -9,7 +9,7 @@ import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.cli.output.StandardOutput;
 import io.epochstore.core.api.SegmentInfo;
-import io.epochstore.core.inspect.StoredSegment;
+import io.epochstore.core.tools.inspect.StoredSegment;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

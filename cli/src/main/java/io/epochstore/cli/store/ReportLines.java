@@ -1,9 +1,9 @@
 package io.epochstore.cli.store;
 
 import io.epochstore.core.api.RetentionPolicy;
-import io.epochstore.core.fsck.FsckReport;
-import io.epochstore.core.fsck.Problem;
-import io.epochstore.core.repair.RepairReport;
+import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.core.tools.repair.RepairReport;
 import java.util.ArrayList;
 import java.util.List;
 

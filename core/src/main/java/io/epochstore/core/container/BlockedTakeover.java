@@ -2,8 +2,8 @@ package io.epochstore.core.container;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.Damage;
-import io.epochstore.core.epoch.DamageRegistry;
-import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.state.epoch.DamageRegistry;
 import java.time.Duration;
 import java.util.List;
 

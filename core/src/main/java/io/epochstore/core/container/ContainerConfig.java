@@ -2,13 +2,13 @@ package io.epochstore.core.container;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.core.checkpoint.CheckpointSettings;
-import io.epochstore.core.commit.CommitSettings;
-import io.epochstore.core.compaction.CompactionSettings;
-import io.epochstore.core.gc.GcSettings;
-import io.epochstore.core.layout.Format;
-import io.epochstore.core.read.ReadSettings;
-import io.epochstore.core.table.TableSettings;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.table.TableSettings;
+import io.epochstore.core.maintenance.compaction.CompactionSettings;
+import io.epochstore.core.maintenance.gc.GcSettings;
+import io.epochstore.core.read.range.ReadSettings;
+import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.core.write.commit.CommitSettings;
 
 /**
  * Every threshold of a node's containers. None affects the stored format, so owners may differ.

@@ -1,8 +1,8 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.api.TailSession;
-import io.epochstore.core.tail.TailRegistry;
-import io.epochstore.core.tail.TailSubscriber;
+import io.epochstore.core.read.tail.TailRegistry;
+import io.epochstore.core.read.tail.TailSubscriber;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.command.Command;
-import io.epochstore.core.segment.MemoryAccount;
+import io.epochstore.core.state.segment.MemoryAccount;
+import io.epochstore.core.write.command.Command;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 

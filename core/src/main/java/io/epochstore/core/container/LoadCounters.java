@@ -1,7 +1,7 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.api.ContainerStatus;
-import io.epochstore.core.log.LogHeader;
+import io.epochstore.core.format.log.LogHeader;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The cumulative load of a container instance, over all its epochs. Thread-safe. */

@@ -1,12 +1,12 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.api.MemoryBudget;
-import io.epochstore.core.command.RowCacheBudget;
-import io.epochstore.core.commit.CommitActivity;
-import io.epochstore.core.gc.DeletionPacer;
-import io.epochstore.core.read.ReadResources;
-import io.epochstore.core.table.BlockCache;
-import io.epochstore.core.takeover.TakeoverBudget;
+import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.maintenance.gc.DeletionPacer;
+import io.epochstore.core.read.range.ReadResources;
+import io.epochstore.core.recovery.TakeoverBudget;
+import io.epochstore.core.write.command.RowCacheBudget;
+import io.epochstore.core.write.commit.CommitActivity;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBufAllocator;

@@ -1,6 +1,6 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ForwardingObjectStore;

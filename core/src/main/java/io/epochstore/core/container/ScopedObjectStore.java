@@ -1,6 +1,6 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.gc.DeletionPacer;
+import io.epochstore.core.maintenance.gc.DeletionPacer;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;

@@ -1,11 +1,11 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.checkpoint.Urgency;
-import io.epochstore.core.commit.CommitClock;
-import io.epochstore.core.epoch.EpochContext;
-import io.epochstore.core.maintenance.MaintenanceContext;
-import io.epochstore.core.maintenance.MaintenanceHost;
-import io.epochstore.core.maintenance.MaintenanceLoop;
+import io.epochstore.core.maintenance.job.MaintenanceContext;
+import io.epochstore.core.maintenance.job.MaintenanceHost;
+import io.epochstore.core.maintenance.job.MaintenanceLoop;
+import io.epochstore.core.state.epoch.EpochContext;
+import io.epochstore.core.write.checkpoint.Urgency;
+import io.epochstore.core.write.commit.CommitClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;

@@ -1,4 +1,4 @@
-/** What compaction, retention, collection and the audit share: their task loop and their access to the container. */
+/** The background jobs of an epoch. */
 @NullMarked
 package io.epochstore.core.maintenance;
 

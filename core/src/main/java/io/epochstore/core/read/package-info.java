@@ -1,4 +1,4 @@
-/** Reads committed byte ranges of a segment from its chunks and the live log, with parallel read-ahead in bounded memory. */
+/** Queries, tail subscriptions, and the range reads that both use. */
 @NullMarked
 package io.epochstore.core.read;
 

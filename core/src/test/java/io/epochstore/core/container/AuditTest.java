@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.core.gc.GcSettings;
+import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.time.Duration;

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
-import io.epochstore.core.checkpoint.CheckpointSettings;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.core.gc.GcSettings;
-import io.epochstore.core.table.TableFixture;
+import io.epochstore.core.format.table.TableFixture;
+import io.epochstore.core.maintenance.gc.GcSettings;
+import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;

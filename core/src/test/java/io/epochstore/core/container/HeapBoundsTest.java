@@ -10,7 +10,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.core.table.TableSettings;
+import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.util.ArrayList;

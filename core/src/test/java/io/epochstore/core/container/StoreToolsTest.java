@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.core.inspect.ObjectDecoder;
-import io.epochstore.core.inspect.StoredSegment;
-import io.epochstore.core.layout.ChunkKey;
-import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.core.layout.ObjectKind;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.ObjectKind;
+import io.epochstore.core.tools.inspect.ObjectDecoder;
+import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.simulator.StoreRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

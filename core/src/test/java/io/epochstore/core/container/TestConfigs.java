@@ -1,9 +1,9 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.commit.CommitPolicy;
-import io.epochstore.core.commit.CommitSettings;
-import io.epochstore.core.compaction.CompactionSettings;
-import io.epochstore.core.table.TableFixture;
+import io.epochstore.core.format.table.TableFixture;
+import io.epochstore.core.maintenance.compaction.CompactionSettings;
+import io.epochstore.core.write.commit.CommitPolicy;
+import io.epochstore.core.write.commit.CommitSettings;
 import java.time.Duration;
 
 /** Configurations that several tests share. */

@@ -2,8 +2,8 @@ package io.epochstore.core.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.core.layout.RetentionPause;
-import io.epochstore.core.layout.RetentionPauseRecords;
+import io.epochstore.core.format.layout.RetentionPause;
+import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.simulator.SimulatedObjectStore;

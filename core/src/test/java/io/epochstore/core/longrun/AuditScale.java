@@ -2,12 +2,12 @@ package io.epochstore.core.longrun;
 
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.checkpoint.CheckpointSettings;
-import io.epochstore.core.commit.CommitPolicy;
-import io.epochstore.core.compaction.CompactionSettings;
-import io.epochstore.core.layout.SegmentChunkKey;
-import io.epochstore.core.metadata.MetadataBulkLoader;
-import io.epochstore.core.metadata.SegmentRow;
+import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.metadata.MetadataBulkLoader;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.maintenance.compaction.CompactionSettings;
+import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.core.write.commit.CommitPolicy;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.DoubleStream;

@@ -1,10 +1,10 @@
 package io.epochstore.core.longrun;
 
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.layout.TableChunkDescriptor;
-import io.epochstore.core.layout.TableKey;
-import io.epochstore.core.metadata.ExtentRow;
-import io.epochstore.core.metadata.MetadataBulkLoader;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.MetadataBulkLoader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package io.epochstore.core.longrun;
 
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.metadata.ExtentRow;
-import io.epochstore.core.metadata.MetadataBulkLoader;
-import io.epochstore.core.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.MetadataBulkLoader;
+import io.epochstore.core.format.metadata.SegmentRow;
 import java.time.LocalDate;
 import java.util.Iterator;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.epochstore.core.longrun;
 
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.checkpoint.CheckpointSettings;
-import io.epochstore.core.fsck.Fsck;
-import io.epochstore.core.fsck.FsckOptions;
+import io.epochstore.core.tools.fsck.Fsck;
+import io.epochstore.core.tools.fsck.FsckOptions;
+import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import java.time.Duration;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;

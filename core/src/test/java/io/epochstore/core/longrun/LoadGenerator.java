@@ -2,7 +2,7 @@ package io.epochstore.core.longrun;
 
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.layout.Checksums;
+import io.epochstore.core.format.layout.Checksums;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;

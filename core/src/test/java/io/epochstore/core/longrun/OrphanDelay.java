@@ -1,7 +1,7 @@
 package io.epochstore.core.longrun;
 
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.layout.PackKey;
+import io.epochstore.core.format.layout.PackKey;
 import java.nio.ByteBuffer;
 import org.HdrHistogram.Histogram;
 

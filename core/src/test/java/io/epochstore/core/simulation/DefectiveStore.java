@@ -1,6 +1,6 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;

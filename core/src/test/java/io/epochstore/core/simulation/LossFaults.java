@@ -2,10 +2,10 @@ package io.epochstore.core.simulation;
 
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.layout.ChunkKey;
-import io.epochstore.core.layout.EpochKey;
-import io.epochstore.core.layout.JournalKey;
-import io.epochstore.core.layout.LogKey;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.StoreRequest;

@@ -1,13 +1,13 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.journal.JournalRecord;
-import io.epochstore.core.layout.ChunkKey;
-import io.epochstore.core.layout.ContainerStore;
-import io.epochstore.core.layout.JournalKey;
-import io.epochstore.core.layout.Slot;
+import io.epochstore.core.format.journal.JournalRecord;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.simulation.History.ObjectLost;
-import io.epochstore.core.takeover.EpochRecord;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,14 +1,14 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.checkpoint.CheckpointSettings;
-import io.epochstore.core.commit.CommitPolicy;
-import io.epochstore.core.commit.CommitSettings;
-import io.epochstore.core.compaction.CompactionSettings;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.MemorySettings;
-import io.epochstore.core.gc.GcSettings;
-import io.epochstore.core.read.ReadSettings;
-import io.epochstore.core.table.TableSettings;
+import io.epochstore.core.format.table.TableSettings;
+import io.epochstore.core.maintenance.compaction.CompactionSettings;
+import io.epochstore.core.maintenance.gc.GcSettings;
+import io.epochstore.core.read.range.ReadSettings;
+import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.core.write.commit.CommitPolicy;
+import io.epochstore.core.write.commit.CommitSettings;
 import io.epochstore.simulator.RandomChoices;
 import java.time.Duration;
 import java.util.List;

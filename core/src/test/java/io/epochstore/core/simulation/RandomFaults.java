@@ -1,11 +1,11 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.layout.Envelope;
-import io.epochstore.core.layout.Format;
-import io.epochstore.core.layout.JournalKey;
-import io.epochstore.core.layout.LogKey;
-import io.epochstore.core.layout.SystemChunkKey;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import io.epochstore.core.simulation.SimulatedCluster.Node;
 import io.epochstore.objectstore.ObjectStore;

@@ -1,11 +1,11 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.api.ContainerStatus;
-import io.epochstore.core.layout.ChunkKey;
-import io.epochstore.core.layout.EpochKey;
-import io.epochstore.core.layout.PackKey;
-import io.epochstore.core.layout.SegmentChunkKey;
-import io.epochstore.core.layout.TableKey;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.simulation.History.DamagedObjectRead;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.RandomChoices;

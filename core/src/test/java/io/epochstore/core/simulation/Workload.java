@@ -3,7 +3,7 @@ package io.epochstore.core.simulation;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
-import io.epochstore.core.layout.Format;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Created;
 import io.epochstore.core.simulation.History.DeleteRequested;

@@ -8,7 +8,7 @@ import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
-import io.epochstore.core.layout.Checksums;
+import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Acknowledged;
 import io.epochstore.core.simulation.History.AlteredResendAcknowledged;

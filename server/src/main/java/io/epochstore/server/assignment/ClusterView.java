@@ -1,6 +1,6 @@
 package io.epochstore.server.assignment;
 
-import io.epochstore.core.layout.RetentionPause;
+import io.epochstore.core.format.layout.RetentionPause;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Exclusion;

@@ -2,7 +2,7 @@ package io.epochstore.server.assignment;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.layout.BinaryWriter;
+import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import java.nio.ByteBuffer;
 import java.util.Comparator;

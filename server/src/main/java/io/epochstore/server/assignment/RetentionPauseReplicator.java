@@ -3,10 +3,10 @@ package io.epochstore.server.assignment;
 import static io.epochstore.server.assignment.VersionMismatchException.checkVersion;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.core.layout.Rereader;
-import io.epochstore.core.layout.RetentionPause;
-import io.epochstore.core.layout.RetentionPauseRecords;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.layout.RetentionPause;
+import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.RetryPolicy;

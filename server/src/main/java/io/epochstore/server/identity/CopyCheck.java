@@ -1,15 +1,15 @@
 package io.epochstore.server.identity;
 
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.layout.BucketBehindException;
-import io.epochstore.core.layout.ClusterRecord;
-import io.epochstore.core.layout.ContainerStore;
-import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.core.layout.EnsembleRecords;
-import io.epochstore.core.layout.FencedException;
-import io.epochstore.core.layout.Rereader;
-import io.epochstore.core.takeover.Takeover;
-import io.epochstore.core.takeover.TakeoverBudget;
+import io.epochstore.core.format.layout.BucketBehindException;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.EnsembleRecords;
+import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.recovery.Takeover;
+import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.Assignment;

@@ -1,9 +1,9 @@
 package io.epochstore.server.identity;
 
-import io.epochstore.core.layout.CorruptObjectException;
-import io.epochstore.core.layout.EnsembleRecord;
-import io.epochstore.core.layout.EnsembleRecords;
-import io.epochstore.core.layout.Rereader;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.EnsembleRecord;
+import io.epochstore.core.format.layout.EnsembleRecords;
+import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.server.assignment.ClusterView;
 import java.time.Duration;
 import java.util.HashSet;

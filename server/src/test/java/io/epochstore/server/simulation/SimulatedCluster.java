@@ -1,6 +1,6 @@
 package io.epochstore.server.simulation;
 
-import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Futures;

@@ -3,7 +3,7 @@ package io.epochstore.server.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.container.ContainerConfig;
-import io.epochstore.core.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.ClusterIdInterceptor;
 import io.epochstore.protocol.v1.peer.Member;

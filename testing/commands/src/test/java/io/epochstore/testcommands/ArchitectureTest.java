@@ -25,16 +25,16 @@ class ArchitectureTest {
 
     /** The packages of core, lowest layer first. */
     private static final List<List<String>> CORE_LAYERS = List.of(
-            List.of("layout", "api"),
-            List.of("table", "chunk", "log", "journal", "epoch"),
-            List.of("metadata", "takeover"),
-            List.of("segment"),
-            List.of("commit", "checkpoint", "read"),
-            List.of("command", "query", "tail", "maintenance"),
-            List.of("compaction", "gc"),
-            List.of("retention", "audit", "inspect"),
-            List.of("container", "fsck"),
-            List.of("repair"));
+            List.of("format.layout", "api"),
+            List.of("format.table", "format.chunk", "format.log", "format.journal", "state.epoch"),
+            List.of("format.metadata", "recovery"),
+            List.of("state.segment"),
+            List.of("write.commit", "write.checkpoint", "read.range"),
+            List.of("write.command", "read.query", "read.tail", "maintenance.job"),
+            List.of("maintenance.compaction", "maintenance.gc"),
+            List.of("maintenance.retention", "maintenance.audit", "tools.inspect"),
+            List.of("container", "tools.fsck"),
+            List.of("tools.repair"));
 
     /** Calls that the simulator cannot control. */
     private static final Pattern NONDETERMINISTIC_CALL = Pattern.compile(String.join(
@@ -92,6 +92,7 @@ class ArchitectureTest {
     @Test
     void packagesHaveNoCycles() {
         slices().matching("io.epochstore.(**)").should().beFreeOfCycles().check(CLASSES);
+        slices().matching("io.epochstore.core.(*)..").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

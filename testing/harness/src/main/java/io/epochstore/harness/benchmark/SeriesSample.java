@@ -1,7 +1,7 @@
 package io.epochstore.harness.benchmark;
 
-import io.epochstore.core.layout.ChunkKey;
-import io.epochstore.core.layout.ObjectKind;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ObjectKind;
 import io.epochstore.localcluster.MemoryUsage;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.protocol.v1.ContainerReport;

@@ -1,8 +1,8 @@
 package io.epochstore.harness.history;
 
-import io.epochstore.core.chunk.ChunkExtent;
-import io.epochstore.core.layout.Checksums;
-import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.layout.Checksums;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.Random;

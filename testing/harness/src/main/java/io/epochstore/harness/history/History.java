@@ -2,9 +2,9 @@ package io.epochstore.harness.history;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.core.layout.ChunkKey;
-import io.epochstore.core.layout.Format;
-import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.protocol.Routing;
 import java.util.HashMap;
 import java.util.List;

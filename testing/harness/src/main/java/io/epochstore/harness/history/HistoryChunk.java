@@ -1,6 +1,6 @@
 package io.epochstore.harness.history;
 
-import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.protocol.Routing;
 
 /** The chunk at {@code index} of a history segment. */

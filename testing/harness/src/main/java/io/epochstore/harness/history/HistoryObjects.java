@@ -3,7 +3,7 @@ package io.epochstore.harness.history;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
-import io.epochstore.core.chunk.SegmentChunkFormat;
+import io.epochstore.core.format.chunk.SegmentChunkFormat;
 import io.epochstore.emulator.storage.ObjectInfo;
 import io.epochstore.emulator.storage.ObjectReader;
 import io.epochstore.emulator.storage.VirtualObjects;

@@ -1,7 +1,7 @@
 package io.epochstore.harness.history;
 
-import io.epochstore.core.chunk.SegmentChunkFormat;
-import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.core.format.chunk.SegmentChunkFormat;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.runtime.BinarySearch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

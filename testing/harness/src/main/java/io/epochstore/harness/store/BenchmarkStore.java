@@ -1,11 +1,11 @@
 package io.epochstore.harness.store;
 
 import com.google.common.collect.Lists;
-import io.epochstore.core.fsck.Fsck;
-import io.epochstore.core.fsck.FsckOptions;
-import io.epochstore.core.fsck.FsckReport;
-import io.epochstore.core.layout.ClusterRecord;
-import io.epochstore.core.layout.Format;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.tools.fsck.Fsck;
+import io.epochstore.core.tools.fsck.FsckOptions;
+import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.harness.history.History;
 import io.epochstore.harness.history.HistoryPlan;
 import io.epochstore.harness.history.HistoryPreloader;

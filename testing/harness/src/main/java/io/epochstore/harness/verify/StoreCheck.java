@@ -1,8 +1,8 @@
 package io.epochstore.harness.verify;
 
-import io.epochstore.core.fsck.FsckOptions;
-import io.epochstore.core.fsck.FsckReport;
-import io.epochstore.core.layout.ChunkKey;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.tools.fsck.FsckOptions;
+import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.harness.history.History;
 import io.epochstore.harness.history.HistorySegment;
 import io.epochstore.harness.store.BenchmarkStore;

@@ -2,10 +2,10 @@ package io.epochstore.harness.verify;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import io.epochstore.core.chunk.SegmentChunkFormat;
-import io.epochstore.core.layout.ChunkKey;
-import io.epochstore.core.layout.PackKey;
-import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.core.format.chunk.SegmentChunkFormat;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.harness.trace.SegmentState;
 import io.epochstore.harness.trace.SegmentTrace;
 import io.epochstore.harness.trace.TracedSegment;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
-import io.epochstore.core.chunk.ChunkExtent;
+import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.emulator.storage.ObjectInfo;
 import io.epochstore.emulator.storage.VirtualObjects;
 import io.epochstore.objectstore.StripedObjectStore;

@@ -4,9 +4,9 @@ import static io.epochstore.harness.trace.ViolationKind.LEAKED_OBJECT;
 import static io.epochstore.harness.trace.ViolationKind.MISSING_OBJECT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.core.chunk.SegmentChunkFormat;
-import io.epochstore.core.layout.PackKey;
-import io.epochstore.core.layout.SegmentChunkKey;
+import io.epochstore.core.format.chunk.SegmentChunkFormat;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.harness.trace.TraceFixture;
 import io.epochstore.harness.trace.ViolationKind;
 import io.epochstore.objectstore.ListPage;

@@ -1,4 +1,0 @@
-package io.epochstore.core.checkpoint;
-
-/** The position of one byte in a user segment. */
-public record SegmentOffset(long segmentId, long offset) {}

@@ -1,5 +1,0 @@
-/** Moves the live log into chunks and tables, and publishes every change to the tables through the journal. */
-@NullMarked
-package io.epochstore.core.checkpoint;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The formats of the chunks that hold user bytes: pack chunks and segment chunks. See docs/formats/chunks.md. */
-@NullMarked
-package io.epochstore.core.chunk;
-
-import org.jspecify.annotations.NullMarked;

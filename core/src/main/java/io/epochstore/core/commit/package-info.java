@@ -1,5 +1,0 @@
-/** Group commit: collects operations into log chunks, paces their writes, and answers requests after the commit. */
-@NullMarked
-package io.epochstore.core.commit;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,9 +1,0 @@
-package io.epochstore.core.compaction;
-
-/**
- * The packs at compaction's latest scan.
- *
- * @param packedBytes the total length of their live extents
- * @param oldestCreateTimeMillis the creation time of the oldest one; undefined if {@code packCount} is 0
- */
-public record CompactionBacklog(long packCount, long packedBytes, long oldestCreateTimeMillis) {}

@@ -1,0 +1,90 @@
+package io.epochstore.core.format.chunk;
+
+import static io.epochstore.core.format.chunk.ChunkExtent.BLOCK_BYTES;
+
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.Checksums;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.UnreadableRangeException;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.IntUnaryOperator;
+import java.util.zip.CRC32C;
+
+/**
+ * Encodes and verifies the checksum table of one extent. Immutable.
+ *
+ * <p>Each entry is masked with the identity of its block. A ranged read never sees the footer, so only the mask lets it
+ * reject intact bytes of another cluster, key, segment or offset.
+ */
+final class BlockChecksums {
+    private final ChunkExtent extent;
+    private final int seed;
+
+    BlockChecksums(UUID clusterId, ChunkExtent extent) {
+        byte[] identity = new BinaryWriter(128)
+                .writeUuid(clusterId)
+                .writeString(extent.chunk().format())
+                .writeLong(extent.segmentId())
+                .writeLong(extent.startOffset())
+                .writeInt(extent.length())
+                .toByteArray();
+        this.extent = extent;
+        this.seed = Checksums.computeCrc32c(identity, 0, identity.length);
+    }
+
+    /** Returns the CRC32C of each of the {@code blockCount} blocks in the concatenation of {@code slices}. */
+    static int[] computeBlockCrc32cs(List<ByteBuf> slices, int blockCount) {
+        int[] blockCrc32cs = new int[blockCount];
+        var checksum = new CRC32C();
+        int position = 0;
+        for (ByteBuf slice : slices) {
+            for (ByteBuffer bytes : slice.nioBuffers()) {
+                int endIndex = bytes.limit();
+                while (bytes.position() < endIndex) {
+                    if (position % BLOCK_BYTES == 0) {
+                        checksum.reset();
+                    }
+                    int length = Math.min(endIndex - bytes.position(), BLOCK_BYTES - position % BLOCK_BYTES);
+                    checksum.update(bytes.limit(bytes.position() + length));
+                    blockCrc32cs[position / BLOCK_BYTES] = (int) checksum.getValue();
+                    position += length;
+                }
+            }
+        }
+        return blockCrc32cs;
+    }
+
+    /** Returns the stored table, given the plain CRC32C of each block by index. */
+    byte[] encodeTable(IntUnaryOperator blockCrc32c) {
+        var writer = new BinaryWriter(extent.getBlockCount() * Integer.BYTES);
+        for (int blockIndex = 0; blockIndex < extent.getBlockCount(); blockIndex++) {
+            writer.writeInt(applyMask(blockCrc32c.applyAsInt(blockIndex), blockIndex));
+        }
+        return writer.toByteArray();
+    }
+
+    /** Verifies {@code blocks} against {@code entries} of the table. Both start at {@code firstBlockIndex}. */
+    void verifyBlocks(int firstBlockIndex, ByteBuf blocks, ByteBuf entries) {
+        int blockCount = Math.ceilDiv(blocks.readableBytes(), BLOCK_BYTES);
+        int[] blockCrc32cs = computeBlockCrc32cs(List.of(blocks), blockCount);
+        for (int index = 0; index < blockCount; index++) {
+            int blockIndex = firstBlockIndex + index;
+            int stored = entries.getInt(entries.readerIndex() + index * Integer.BYTES);
+            int computed = applyMask(blockCrc32cs[index], blockIndex);
+            if (stored != computed) {
+                long offset = extent.startOffset() + (long) blockIndex * BLOCK_BYTES;
+                var mismatch = new CorruptObjectException(
+                        extent.chunk(), "a block has stored checksum %08x, computed %08x".formatted(stored, computed));
+                throw new UnreadableRangeException(
+                        mismatch, extent.segmentId(), offset, Math.min(offset + BLOCK_BYTES, extent.getEndOffset()));
+            }
+        }
+    }
+
+    private int applyMask(int crc32c, int blockIndex) {
+        return crc32c ^ (seed + blockIndex);
+    }
+}

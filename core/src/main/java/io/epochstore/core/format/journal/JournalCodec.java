@@ -1,0 +1,143 @@
+package io.epochstore.core.format.journal;
+
+import io.epochstore.core.format.journal.JournalEdit.AbandonIntent;
+import io.epochstore.core.format.journal.JournalEdit.AddIntent;
+import io.epochstore.core.format.journal.JournalEdit.AdvanceLog;
+import io.epochstore.core.format.journal.JournalEdit.PublishIntent;
+import io.epochstore.core.format.journal.JournalEdit.RemoveGarbage;
+import io.epochstore.core.format.journal.JournalEdit.ReplaceTables;
+import io.epochstore.core.format.journal.JournalRecord.Delta;
+import io.epochstore.core.format.journal.JournalRecord.Snapshot;
+import io.epochstore.core.format.layout.BinaryReader;
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
+import java.util.UUID;
+
+/** The stored format of journal records, specified in {@code docs/formats/journal.md}. */
+final class JournalCodec {
+    private static final int ADD_INTENT = 1;
+    private static final int PUBLISH_INTENT = 2;
+    private static final int ABANDON_INTENT = 3;
+    private static final int REPLACE_TABLES = 4;
+    private static final int ADVANCE_LOG = 5;
+    private static final int REMOVE_GARBAGE = 6;
+
+    private JournalCodec() {}
+
+    /** Encodes the slot whose {@code delta} results in {@code state}. The offset decides which of the two is stored. */
+    static byte[] encode(UUID clusterId, JournalKey key, Delta delta, JournalState state) {
+        var body = new BinaryWriter();
+        if (isSnapshotSlot(key)) {
+            writeSnapshot(state, body);
+        } else {
+            body.writeLong(delta.timeMillis()).writeList(delta.edits(), JournalCodec::writeEdit);
+        }
+        return Envelope.encode(clusterId, key, body.toByteArray());
+    }
+
+    static Slot<JournalRecord> decode(UUID clusterId, JournalKey key, byte[] bytes) {
+        return Envelope.decodeSlot(clusterId, key, bytes, body -> readRecord(body, key));
+    }
+
+    private static Slot.Written<JournalRecord> readRecord(BinaryReader body, JournalKey key) {
+        JournalRecord decoded =
+                isSnapshotSlot(key) ? new Snapshot(readSnapshot(body, key)) : readDelta(body, key.containerId());
+        // The journal is written serially, so a record proves that all earlier slots are committed.
+        return new Slot.Written<>(decoded, key.offset());
+    }
+
+    static void writeSnapshot(JournalState state, BinaryWriter body) {
+        body.writeList(state.tables(), TableChunkDescriptor::writeTo)
+                .writeList(state.inheritedLog(), JournalCodec::writeLogRange)
+                .writeVarLong(state.logStart())
+                .writeList(state.intents(), ChunkKey::writeTo)
+                .writeList(state.garbage(), JournalCodec::writeGarbageRange);
+    }
+
+    static JournalState readSnapshot(BinaryReader body, JournalKey position) {
+        int containerId = position.containerId();
+        try {
+            return new JournalState(
+                    containerId,
+                    position.epoch(),
+                    position.offset(),
+                    body.readList(reader -> TableChunkDescriptor.readFrom(reader, containerId)),
+                    body.readList(
+                            reader -> new LogRange(reader.readVarLong(), reader.readVarLong(), reader.readVarLong())),
+                    body.readVarLong(),
+                    body.readList(reader -> ChunkKey.readFrom(reader, containerId)),
+                    body.readList(reader -> new GarbageRange(
+                            ChunkKey.readFrom(reader, containerId),
+                            reader.readVarLong(),
+                            reader.readVarLong(),
+                            reader.readLong())));
+        } catch (IllegalArgumentException exception) {
+            throw body.newCorruption("invalid snapshot: " + exception.getMessage());
+        }
+    }
+
+    private static boolean isSnapshotSlot(JournalKey key) {
+        return key.offset() % Format.SNAPSHOT_INTERVAL == 0;
+    }
+
+    private static void writeLogRange(LogRange range, BinaryWriter writer) {
+        writer.writeVarLong(range.epoch()).writeVarLong(range.startOffset()).writeVarLong(range.endOffset());
+    }
+
+    private static void writeGarbageRange(GarbageRange range, BinaryWriter writer) {
+        range.firstKey().writeTo(writer);
+        writer.writeVarLong(range.count()).writeVarLong(range.sizeBytes()).writeLong(range.markTimeMillis());
+    }
+
+    private static void writeEdit(JournalEdit edit, BinaryWriter writer) {
+        switch (edit) {
+            case AddIntent(ChunkKey key) -> key.writeTo(writer.writeByte(ADD_INTENT));
+            case PublishIntent(ChunkKey key) -> key.writeTo(writer.writeByte(PUBLISH_INTENT));
+            case AbandonIntent(ChunkKey key) -> key.writeTo(writer.writeByte(ABANDON_INTENT));
+            case ReplaceTables replacement ->
+                writer.writeByte(REPLACE_TABLES)
+                        .writeList(replacement.removed(), ChunkKey::writeTo)
+                        .writeList(replacement.added(), TableChunkDescriptor::writeTo);
+            case AdvanceLog advance ->
+                writer.writeByte(ADVANCE_LOG)
+                        .writeVarLong(advance.epoch())
+                        .writeVarLong(advance.offset())
+                        .writeVarLong(advance.sizeBytes());
+            case RemoveGarbage(ChunkKey firstKey, long count) -> {
+                firstKey.writeTo(writer.writeByte(REMOVE_GARBAGE));
+                writer.writeVarLong(count);
+            }
+        }
+    }
+
+    private static Delta readDelta(BinaryReader body, int containerId) {
+        long timeMillis = body.readLong();
+        try {
+            return new Delta(body.readList(reader -> readEdit(reader, containerId)), timeMillis);
+        } catch (IllegalArgumentException exception) {
+            throw body.newCorruption("invalid delta: " + exception.getMessage());
+        }
+    }
+
+    private static JournalEdit readEdit(BinaryReader body, int containerId) {
+        int tag = body.readByte();
+        return switch (tag) {
+            case ADD_INTENT -> new AddIntent(ChunkKey.readFrom(body, containerId));
+            case PUBLISH_INTENT -> new PublishIntent(ChunkKey.readFrom(body, containerId));
+            case ABANDON_INTENT -> new AbandonIntent(ChunkKey.readFrom(body, containerId));
+            case REPLACE_TABLES ->
+                new ReplaceTables(
+                        body.readList(reader -> ChunkKey.readFrom(reader, containerId, TableKey.class)),
+                        body.readList(reader -> TableChunkDescriptor.readFrom(reader, containerId)));
+            case ADVANCE_LOG -> new AdvanceLog(body.readVarLong(), body.readVarLong(), body.readVarLong());
+            case REMOVE_GARBAGE -> new RemoveGarbage(ChunkKey.readFrom(body, containerId), body.readVarLong());
+            default -> throw body.newUnknownTag("journal edit", tag);
+        };
+    }
+}

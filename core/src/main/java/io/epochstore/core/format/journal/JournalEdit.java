@@ -1,0 +1,43 @@
+package io.epochstore.core.format.journal;
+
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
+import java.util.List;
+
+/** One change to a {@link JournalState}. An edit that drops a chunk's last reference also marks it, so none can leak. */
+public sealed interface JournalEdit {
+    /** Names a pack, table or segment chunk of the current epoch. Its PUT may start once this edit is durable. */
+    record AddIntent(ChunkKey key) implements JournalEdit {}
+
+    /** Resolves the intent of a pack or segment chunk that tables published in the same delta reference or mark. */
+    record PublishIntent(ChunkKey key) implements JournalEdit {}
+
+    /** Resolves an intent by marking its chunk. */
+    record AbandonIntent(ChunkKey key) implements JournalEdit {}
+
+    /**
+     * Marks {@code removed}, appends {@code added} to the live tables and resolves their intents. A chunk in both lists
+     * only changes its descriptor.
+     */
+    record ReplaceTables(List<TableKey> removed, List<TableChunkDescriptor> added) implements JournalEdit {
+        public ReplaceTables {
+            removed = List.copyOf(removed);
+            added = List.copyOf(added);
+        }
+    }
+
+    /**
+     * Marks every live log chunk before slot {@code offset} of {@code epoch}. Only committed chunks may be marked.
+     *
+     * @param sizeBytes the total size of those chunks, for metrics
+     */
+    record AdvanceLog(long epoch, long offset, long sizeBytes) implements JournalEdit {}
+
+    /** Drops the marks of {@code count} consecutive keys whose deletion the store confirmed, or that an earlier edit of the same record marked although a damaged extent keeps them. Ignores unmarked keys. */
+    record RemoveGarbage(ChunkKey firstKey, long count) implements JournalEdit {
+        public RemoveGarbage {
+            GarbageRange.checkRange(firstKey, count);
+        }
+    }
+}

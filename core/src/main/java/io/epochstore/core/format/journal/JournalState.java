@@ -1,0 +1,91 @@
+package io.epochstore.core.format.journal;
+
+import io.epochstore.core.format.layout.BinaryReader;
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import java.util.List;
+
+/**
+ * One version of a container's layout. Immutable.
+ *
+ * @param offset the journal slot that produced this version; 0 is the snapshot in the epoch record
+ * @param tables the live table chunks, in publication order
+ * @param inheritedLog the live log of earlier epochs, oldest first
+ * @param logStart the first live log slot of {@code epoch}
+ * @param intents chunks whose PUT may have started and that are neither published nor marked
+ * @param garbage marked chunks that await deletion, oldest first; the tables mark published pack and segment chunks
+ */
+public record JournalState(
+        int containerId,
+        long epoch,
+        long offset,
+        List<TableChunkDescriptor> tables,
+        List<LogRange> inheritedLog,
+        long logStart,
+        List<ChunkKey> intents,
+        List<GarbageRange> garbage) {
+    /** The first journal slot of an epoch. */
+    public static final long FIRST_SLOT = 1;
+
+    /** A journal ends with this many consecutive permanent seals, so that the loss of one leaves its owner fenced. */
+    public static final int SEAL_COUNT = 2;
+
+    /** Above this many garbage ranges an owner moves marks into the tables. A stored version may have more. */
+    public static final int GARBAGE_RANGE_LIMIT = 128;
+
+    public JournalState {
+        tables = List.copyOf(tables);
+        inheritedLog = List.copyOf(inheritedLog);
+        intents = List.copyOf(intents);
+        garbage = List.copyOf(garbage);
+    }
+
+    /** Returns the first version of a container's first epoch. */
+    public static JournalState createInitial(int containerId) {
+        return new JournalState(containerId, Format.FIRST_EPOCH, 0, List.of(), List.of(), 0, List.of(), List.of());
+    }
+
+    /** Returns whether {@code key} is an inherited live log chunk, or a slot of this epoch at or above the log start. */
+    public boolean isLiveLog(LogKey key) {
+        return key.epoch() == epoch
+                ? key.offset() >= logStart
+                : inheritedLog.stream().anyMatch(range -> range.contains(key));
+    }
+
+    public boolean isMarked(ChunkKey key) {
+        return garbage.stream().anyMatch(range -> range.contains(key));
+    }
+
+    /**
+     * Returns the next version.
+     *
+     * @throws IllegalArgumentException if an edit does not apply to this version
+     */
+    public JournalState applyEdits(List<JournalEdit> edits, long timeMillis) {
+        var builder = new JournalStateBuilder(this, timeMillis);
+        edits.forEach(builder::applyEdit);
+        return builder.buildNextVersion();
+    }
+
+    /**
+     * Returns the first version of the next epoch, given that seals follow this version in the journal. It inherits
+     * the committed log, and marks this epoch's intents, journal and fenced log slots, but not the permanent seals.
+     */
+    public JournalState startNextEpoch(SealPosition journalSeal, SealPosition logSeal, long timeMillis) {
+        return new JournalStateBuilder(this, timeMillis).buildNextEpoch(journalSeal, logSeal);
+    }
+
+    /** Writes everything except the container id, epoch and offset, which the key of the enclosing object gives. */
+    public void writeTo(BinaryWriter writer) {
+        JournalCodec.writeSnapshot(this, writer);
+    }
+
+    /** Reads what {@link #writeTo} wrote for the version at {@code position}. */
+    public static JournalState readFrom(BinaryReader reader, JournalKey position) {
+        return JournalCodec.readSnapshot(reader, position);
+    }
+}

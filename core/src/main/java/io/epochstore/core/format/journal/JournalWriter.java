@@ -1,0 +1,103 @@
+package io.epochstore.core.format.journal;
+
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.SlotWriter;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.SerialExecutor;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes an epoch's journal, one record at a time. Thread-safe.
+ *
+ * <p>Edits submitted while a record is in flight share the next record. Callers bound that queue by waiting for their
+ * results. The first failure is final, since no slot may be skipped: all pending and later submissions fail with it.
+ */
+public final class JournalWriter {
+    private record Submission(List<JournalEdit> edits, CompletableFuture<JournalState> result) {}
+
+    private final ContainerStore store;
+    private final Environment environment;
+    private final SerialExecutor executor;
+    private volatile JournalState state;
+
+    // Confined to the executor.
+    private final List<Submission> queued = new ArrayList<>();
+    private boolean writing;
+    private @Nullable Throwable failure;
+
+    /** Creates the writer of the slots after {@code state}, which must be the epoch's latest durable version. */
+    public JournalWriter(ContainerStore store, Environment environment, JournalState state) {
+        this.store = store;
+        this.environment = environment;
+        this.executor = environment.scheduler().newSerialExecutor();
+        this.state = state;
+    }
+
+    /** Returns the latest version that is known to be durable. */
+    public JournalState getState() {
+        return state;
+    }
+
+    /**
+     * Commits {@code edits} atomically, in submission order, and returns the first durable version that contains them.
+     * The result fails with {@link FencedException} if the journal is sealed.
+     */
+    public CompletableFuture<JournalState> submit(List<? extends JournalEdit> edits) {
+        var submission = new Submission(List.copyOf(edits), new CompletableFuture<>());
+        executor.execute(() -> {
+            queued.add(submission);
+            writeQueued();
+        });
+        return submission.result();
+    }
+
+    private void writeQueued() {
+        if (writing || queued.isEmpty()) {
+            return;
+        }
+        List<Submission> batch = List.copyOf(queued);
+        queued.clear();
+        if (failure != null) {
+            failBatch(batch, failure);
+            return;
+        }
+        writing = true;
+        Futures.addCallback(
+                environment.scheduler().fork("journal-write", () -> writeRecord(batch)),
+                newState -> executor.execute(() -> completeBatch(batch, newState)),
+                cause -> executor.execute(() -> failBatch(batch, cause)));
+    }
+
+    private JournalState writeRecord(List<Submission> batch) {
+        List<JournalEdit> edits = batch.stream()
+                .flatMap(submission -> submission.edits().stream())
+                .toList();
+        long timeMillis = store.getTimeMillis(environment.clock());
+        JournalState newState = state.applyEdits(edits, timeMillis);
+        var key = new JournalKey(newState.containerId(), newState.epoch(), newState.offset());
+        byte[] content =
+                JournalCodec.encode(store.clusterId(), key, new JournalRecord.Delta(edits, timeMillis), newState);
+        SlotWriter.writeSlot(store, key, Unpooled.wrappedBuffer(content));
+        return newState;
+    }
+
+    private void completeBatch(List<Submission> batch, JournalState newState) {
+        state = newState;
+        writing = false;
+        batch.forEach(submission -> submission.result().complete(newState));
+        writeQueued();
+    }
+
+    private void failBatch(List<Submission> batch, Throwable cause) {
+        failure = cause;
+        writing = false;
+        batch.forEach(submission -> submission.result().completeExceptionally(cause));
+        writeQueued();
+    }
+}

@@ -1,0 +1,122 @@
+package io.epochstore.core.format.layout;
+
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Clock;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * The object store, with the identity of one container in it. Thread-safe.
+ *
+ * @param objects retries each create and read until the outcome is definite
+ */
+public record ContainerStore(ObjectStore objects, UUID clusterId, int containerId, Rereader rereader) {
+    /** The store has just confirmed the object, and a failure stops the epoch, so this outlasts a restart of the store. */
+    private static final Duration CREATED_OBJECT_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
+    private static final String FOREIGN_CONTENT_DETAIL = "it exists with content that this owner did not write";
+
+    /** Creates a store with {@link Rereader#NONE}. */
+    public ContainerStore(ObjectStore objects, UUID clusterId, int containerId) {
+        this(objects, clusterId, containerId, Rereader.NONE);
+    }
+
+    /** See {@link Rereader#rereadOnFailure(Supplier)}. */
+    public <T> T rereadOnFailure(Supplier<T> read) {
+        return rereader.rereadOnFailure(read);
+    }
+
+    /** Creates {@code key} with {@code content}, unless it exists. Blocks. */
+    public CreateResult createObject(ChunkKey key, byte[] content) {
+        return objects.create(key.format(), Unpooled.wrappedBuffer(content));
+    }
+
+    /** Returns the store's time, or that of {@code nodeClock} before the first response. Never a basis for expiry. */
+    public long getTimeMillis(Clock nodeClock) {
+        return objects.estimateTimeMillis().orElseGet(nodeClock::currentTimeMillis);
+    }
+
+    /** Returns whether the epoch after {@code epoch} has been claimed. Blocks for one GET. */
+    public boolean isSuperseded(long epoch) {
+        return objects.exists(new EpochKey(containerId, epoch + 1).format());
+    }
+
+    /**
+     * Like {@link #rereadOnFailure}, for the owner of {@code ownEpoch}.
+     *
+     * @throws FencedException if an object is absent, and a later epoch exists that may have collected it
+     */
+    public <T> T rereadAsOwner(long ownEpoch, Supplier<T> read) {
+        Set<String> missingKeys = new HashSet<>();
+        return rereadOnFailure(() -> {
+            try {
+                return read.get();
+            } catch (CorruptObjectException failure) {
+                // The first absence of a key usually means that this owner has collected it, which needs no probe.
+                if (failure.isMissing() && !missingKeys.add(failure.getKey())) {
+                    throwIfSuperseded(ownEpoch);
+                }
+                throw failure;
+            }
+        });
+    }
+
+    /**
+     * Confirms that {@code key}, which its owner's create found present, has that owner's content. Blocks. A corrupt or refused
+     * response is repeated without limit, as in a store outage. Absence has a timeout, since only a takeover recovers from a
+     * lost slot.
+     *
+     * @param isOwnContent receives {@code range} of the object, and throws {@link CorruptObjectException} if it is invalid
+     * @throws FencedException if the object is unreadable, and a later epoch exists
+     */
+    public void verifyExistingObject(ChunkKey key, ByteRange range, Predicate<byte[]> isOwnContent) {
+        boolean matches = rereader.rereadOnFailure(
+                CREATED_OBJECT_TIMEOUT,
+                () -> rereader.rereadOnFailure(NO_TIMEOUT, () -> compareContent(key, range, isOwnContent))
+                        .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "a create found it present")));
+        if (!matches) {
+            throw new CorruptObjectException(key, FOREIGN_CONTENT_DETAIL);
+        }
+    }
+
+    /** Makes one attempt, and returns empty if the object is absent. */
+    private Optional<Boolean> compareContent(ChunkKey key, ByteRange range, Predicate<byte[]> isOwnContent) {
+        Optional<Boolean> matches;
+        try {
+            matches = objects.readBytes(key.format(), range).map(isOwnContent::test);
+        } catch (CorruptObjectException failure) {
+            probeNextEpoch(key.epoch());
+            throw failure.isRefused()
+                    ? failure
+                    : new CorruptObjectException(key, FOREIGN_CONTENT_DETAIL + ": " + failure.getDetail());
+        }
+        if (matches.isEmpty()) {
+            probeNextEpoch(key.epoch());
+        }
+        return matches;
+    }
+
+    private void probeNextEpoch(long epoch) {
+        try {
+            throwIfSuperseded(epoch);
+        } catch (CorruptObjectException _) {
+            // A refused probe proves nothing, and the next attempt repeats it.
+        }
+    }
+
+    /** Blocks for one GET, and throws {@link FencedException} if the epoch after {@code epoch} exists. */
+    public void throwIfSuperseded(long epoch) {
+        if (isSuperseded(epoch)) {
+            throw new FencedException(new EpochKey(containerId, epoch + 1), "a later epoch exists");
+        }
+    }
+}

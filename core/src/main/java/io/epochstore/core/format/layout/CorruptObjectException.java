@@ -1,0 +1,82 @@
+package io.epochstore.core.format.layout;
+
+import io.epochstore.objectstore.ObjectStoreException;
+import java.util.Locale;
+
+/** A stored object is damaged or unreadable, or is absent although committed state references it. */
+public sealed class CorruptObjectException extends RuntimeException
+        permits BucketBehindException, UnreadableRangeException {
+    private static final long serialVersionUID = 1;
+
+    private final String key;
+    private final String detail;
+    private final Condition condition;
+    private volatile boolean confirmed;
+
+    enum Condition {
+        CORRUPT,
+        MISSING,
+        UNREADABLE
+    }
+
+    public CorruptObjectException(String key, String detail) {
+        this(key, detail, Condition.CORRUPT);
+    }
+
+    public CorruptObjectException(ChunkKey key, String detail) {
+        this(key.format(), detail);
+    }
+
+    CorruptObjectException(String key, String detail, Condition condition) {
+        super("object " + key + " is " + condition.name().toLowerCase(Locale.ROOT) + ": " + detail);
+        this.key = key;
+        this.detail = detail;
+        this.condition = condition;
+    }
+
+    /** Returns the exception for an absent object; {@code detail} says why it must exist. */
+    public static CorruptObjectException forMissingObject(ChunkKey key, String detail) {
+        return forMissingObject(key.format(), detail);
+    }
+
+    /** Like {@link #forMissingObject(ChunkKey, String)}, for an object that belongs to no container. */
+    public static CorruptObjectException forMissingObject(String key, String detail) {
+        return new CorruptObjectException(key, detail, Condition.MISSING);
+    }
+
+    /** Returns the exception for a GET that the store denies, because of a policy, an encryption key or a storage class. */
+    public static CorruptObjectException forRefusedRead(String key, ObjectStoreException refusal) {
+        return new CorruptObjectException(key, String.valueOf(refusal.getMessage()), Condition.UNREADABLE);
+    }
+
+    public String getKey() {
+        return key;
+    }
+
+    /** Returns the message without the key. */
+    public String getDetail() {
+        return detail;
+    }
+
+    public boolean isMissing() {
+        return condition == Condition.MISSING;
+    }
+
+    /** Returns whether the store refused the read, so that the object itself may be intact. */
+    public boolean isRefused() {
+        return condition == Condition.UNREADABLE;
+    }
+
+    Condition getCondition() {
+        return condition;
+    }
+
+    /** Returns whether a {@link Rereader} has already repeated the read. */
+    boolean isConfirmed() {
+        return confirmed;
+    }
+
+    void markConfirmed() {
+        confirmed = true;
+    }
+}

@@ -1,0 +1,44 @@
+package io.epochstore.core.format.layout;
+
+import io.epochstore.objectstore.ObjectStore;
+import java.util.Optional;
+import java.util.UUID;
+
+/** The stored sequence of {@link EnsembleRecord}s, of which the last applies. Thread-safe; every call blocks. */
+public final class EnsembleRecords {
+    /** A record's key is this prefix and its number. */
+    public static final String KEY_PREFIX = "ensemble/V";
+
+    private final NumberedRecords records;
+
+    public EnsembleRecords(ObjectStore objects, UUID clusterId) {
+        this.records = new NumberedRecords(objects, clusterId, ObjectKind.ENSEMBLE, KEY_PREFIX);
+    }
+
+    /** Returns 0 if there is no record. */
+    public int findLatestNumber() {
+        return records.findLatestNumber();
+    }
+
+    public void createIfAbsent(int number, EnsembleRecord content) {
+        records.createIfAbsent(
+                number,
+                new BinaryWriter()
+                        .writeLong(content.ensembleId())
+                        .writeBoolean(content.granted())
+                        .writeString(content.nodeId()));
+    }
+
+    public Optional<EnsembleRecord> readRecord(int number) {
+        return readRecord(records.formatKey(number));
+    }
+
+    /** Reads and verifies the record at {@code key}, or returns empty if it is absent. */
+    public Optional<EnsembleRecord> readRecord(String key) {
+        return records.readBody(key).map(body -> {
+            var content = new EnsembleRecord(body.readLong(), body.readBoolean(), body.readString());
+            body.expectEnd();
+            return content;
+        });
+    }
+}

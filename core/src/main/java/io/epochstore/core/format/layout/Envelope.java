@@ -1,0 +1,130 @@
+package io.epochstore.core.format.layout;
+
+import java.util.UUID;
+import java.util.function.Function;
+
+/**
+ * The checksummed frame around an object's metadata: the whole object, its header or its footer.
+ *
+ * <p>It names the cluster and the key, so that an object copied to another key or bucket is rejected.
+ *
+ * @param kind the stored kind: that of the key, or {@link ObjectKind#SEAL}
+ * @param body a reader positioned at the verified body
+ */
+public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
+    /** The number of leading bytes that {@link #readLength} needs. */
+    public static final int PREFIX_BYTES = 8;
+
+    /** The first four bytes of an envelope: "EPST". */
+    public static final int MAGIC = 0x45505354;
+
+    /** Returns {@code body} framed as the object {@code key}. */
+    public static byte[] encode(UUID clusterId, ChunkKey key, byte[] body) {
+        return encode(key.kind(), clusterId, key.format(), body);
+    }
+
+    /** Returns a seal for a log or journal slot that states nothing about earlier slots. */
+    public static byte[] encodeSeal(UUID clusterId, SystemChunkKey key) {
+        return encode(
+                ObjectKind.SEAL,
+                clusterId,
+                key.format(),
+                new BinaryWriter().writeBoolean(false).toByteArray());
+    }
+
+    /**
+     * Returns a seal for the slot directly after the content of a log or journal. It states that every earlier slot is
+     * committed, so that a contender detects the loss of the last one.
+     */
+    public static byte[] encodeEndSeal(UUID clusterId, SystemChunkKey key) {
+        return encode(
+                ObjectKind.SEAL,
+                clusterId,
+                key.format(),
+                new BinaryWriter().writeBoolean(true).toByteArray());
+    }
+
+    static byte[] encode(ObjectKind kind, UUID clusterId, String key, byte[] body) {
+        var identity = new BinaryWriter().writeVarInt(kind == ObjectKind.EPOCH ? Format.VERSION : Format.FIRST_VERSION);
+        kind.writeTo(identity);
+        identity.writeUuid(clusterId).writeString(key);
+        int length = Math.addExact(PREFIX_BYTES + identity.getSize() + Integer.BYTES, body.length);
+        return new BinaryWriter(length)
+                .writeInt(MAGIC)
+                .writeInt(length)
+                .writeRawBytes(identity.toByteArray())
+                .writeRawBytes(body)
+                .writeChecksum()
+                .toByteArray();
+    }
+
+    /** Returns the total length of the envelope that starts with {@code prefix}. The value is not yet verified. */
+    public static int readLength(String key, byte[] prefix) {
+        var reader = new BinaryReader(key, prefix);
+        int magic = reader.readInt();
+        reader.check(magic == MAGIC, "unexpected magic number 0x%s", Integer.toHexString(magic));
+        int length = reader.readInt();
+        reader.check(length >= PREFIX_BYTES + Integer.BYTES, "invalid envelope length %s", length);
+        return length;
+    }
+
+    /**
+     * Verifies the envelope at the start of {@code bytes} and returns a reader of its body. Later bytes are ignored.
+     *
+     * @throws CorruptObjectException if it is damaged, is a seal, or belongs to another key or cluster
+     * @throws IncompatibleStoreException if its format version is unsupported
+     */
+    public static BinaryReader decode(UUID clusterId, ChunkKey key, byte[] bytes) {
+        return decode(key.kind(), clusterId, key.format(), bytes);
+    }
+
+    static BinaryReader decode(ObjectKind kind, UUID clusterId, String key, byte[] bytes) {
+        return parse(clusterId, key, bytes).requireKind(kind);
+    }
+
+    /** Like {@link #decode}, for a slot that may hold a seal. {@code readContent} must consume the whole body. */
+    public static <T> Slot<T> decodeSlot(
+            UUID clusterId, SystemChunkKey key, byte[] bytes, Function<BinaryReader, Slot.Written<T>> readContent) {
+        Envelope envelope = parse(clusterId, key.format(), bytes);
+        Slot<T> slot = envelope.kind == ObjectKind.SEAL
+                ? new Slot.Sealed<>(envelope.body.readBoolean() ? key.offset() : 0)
+                : readContent.apply(envelope.requireKind(key.kind()));
+        envelope.body.expectEnd();
+        return slot;
+    }
+
+    /** Verifies the envelope at the start of {@code bytes}, and returns whether it is a seal. */
+    public static boolean isSeal(UUID clusterId, SystemChunkKey key, byte[] bytes) {
+        return parse(clusterId, key.format(), bytes).kind == ObjectKind.SEAL;
+    }
+
+    private BinaryReader requireKind(ObjectKind expectedKind) {
+        body.check(kind == expectedKind, "expected kind %s, found %s", expectedKind, kind);
+        return body;
+    }
+
+    private static Envelope parse(UUID clusterId, String key, byte[] bytes) {
+        Envelope envelope = parse(key, bytes);
+        envelope.body.check(
+                envelope.clusterId.equals(clusterId),
+                "expected cluster id %s, found %s",
+                clusterId,
+                envelope.clusterId);
+        return envelope;
+    }
+
+    static Envelope parse(String key, byte[] bytes) {
+        BinaryReader reader = BinaryReader.verifyChecksum(key, bytes, 0, readLength(key, bytes));
+        reader.skipBytes(PREFIX_BYTES);
+        int version = reader.readVarInt();
+        if (version < Format.FIRST_VERSION || version > Format.VERSION) {
+            throw new IncompatibleStoreException(
+                    "object %s has format version %d; this build supports versions %d to %d"
+                            .formatted(key, version, Format.FIRST_VERSION, Format.VERSION));
+        }
+        var envelope = new Envelope(ObjectKind.readFrom(reader), reader.readUuid(), reader);
+        String storedKey = reader.readString();
+        reader.check(storedKey.equals(key), "its content belongs to key %s", storedKey);
+        return envelope;
+    }
+}

@@ -1,0 +1,36 @@
+package io.epochstore.core.format.layout;
+
+/** Constants of the stored format. Owners and their successors must agree on them, so none is configurable. */
+public final class Format {
+    /**
+     * The version in the epoch records that this build writes, and the highest that it reads. It covers every object of
+     * the epoch, so an older build refuses a container before it seals anything.
+     */
+    public static final int VERSION = 2;
+
+    /** The version in all other envelopes. It never rises, so that an owner of any version recognizes a seal. */
+    public static final int FIRST_VERSION = 1;
+
+    /** The epoch of a container's first owner. Epoch 0 means that the container has never had an owner. */
+    public static final long FIRST_EPOCH = 1;
+
+    /** A segment id holds its container id in 16 bits. */
+    public static final int MAX_CONTAINERS = 1 << 16;
+
+    /** An owner starts the PUT of log slot {@code n} only when all slots up to {@code n - LOG_WINDOW} are committed. */
+    public static final int LOG_WINDOW = 32;
+
+    /** A journal record whose offset is a multiple of this is a snapshot. */
+    public static final int SNAPSHOT_INTERVAL = 16;
+
+    /** The journal length near which an owner starts a new epoch, so that the old journal can be deleted. */
+    public static final int MAX_JOURNAL_RECORDS = 4096;
+
+    /** The limit on live log chunks of a container, over all epochs. */
+    public static final int MAX_LIVE_LOG_CHUNKS = 512;
+
+    /** The limit on live log bytes of a container, over all epochs. */
+    public static final long MAX_LIVE_LOG_BYTES = 2L << 30;
+
+    private Format() {}
+}

@@ -1,0 +1,33 @@
+package io.epochstore.core.format.layout;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * The key of a chunk of a user segment.
+ *
+ * @param startOffset the segment offset of the chunk's first byte
+ * @param serial distinguishes chunks that one epoch writes for the same segment and offset
+ */
+public record SegmentChunkKey(int containerId, long epoch, long segmentId, long startOffset, long serial)
+        implements ChunkKey {
+    public SegmentChunkKey {
+        KeyCodec.checkFields(containerId, epoch, startOffset);
+        checkArgument(segmentId >= 0 && serial >= 0, "negative segmentId %s or serial %s", segmentId, serial);
+    }
+
+    @Override
+    public ObjectKind kind() {
+        return ObjectKind.SEGMENT;
+    }
+
+    @Override
+    public String format() {
+        return ChunkKey.formatEpochPrefix(containerId, epoch) + "segment/" + segmentId + "/O" + startOffset + "-"
+                + serial;
+    }
+
+    @Override
+    public String toString() {
+        return format();
+    }
+}

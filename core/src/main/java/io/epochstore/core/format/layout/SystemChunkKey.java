@@ -1,0 +1,31 @@
+package io.epochstore.core.format.layout;
+
+import java.util.Locale;
+
+/** The key of a chunk of a system segment. Offsets count chunks from 0 in each epoch, so the next key is computable. */
+public sealed interface SystemChunkKey extends ChunkKey permits JournalKey, LogKey, PackKey, TableKey {
+    long offset();
+
+    /** Returns the key of the given {@code kind}, which must be that of a system segment. */
+    static SystemChunkKey of(ObjectKind kind, int containerId, long epoch, long offset) {
+        return switch (kind) {
+            case JOURNAL -> new JournalKey(containerId, epoch, offset);
+            case LOG -> new LogKey(containerId, epoch, offset);
+            case PACK -> new PackKey(containerId, epoch, offset);
+            case TABLE -> new TableKey(containerId, epoch, offset);
+            case CLUSTER, EPOCH, SEGMENT, SEAL, RETENTION_PAUSE, ENSEMBLE ->
+                throw new IllegalArgumentException("kind " + kind + " is not a system segment");
+        };
+    }
+
+    /** Returns the key at {@code newOffset} of the same system segment and epoch. */
+    default SystemChunkKey withOffset(long newOffset) {
+        return of(kind(), containerId(), epoch(), newOffset);
+    }
+
+    @Override
+    default String format() {
+        return ChunkKey.formatEpochPrefix(containerId(), epoch())
+                + kind().name().toLowerCase(Locale.ROOT) + "/O" + offset();
+    }
+}

@@ -1,0 +1,132 @@
+package io.epochstore.core.format.log;
+
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.layout.BinaryReader;
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.log.LogOperation.AppendData;
+import io.epochstore.core.format.log.LogOperation.CreateSegment;
+import io.epochstore.core.format.log.LogOperation.DeleteSegment;
+import io.epochstore.core.format.log.LogOperation.OpenWriter;
+import io.epochstore.core.format.log.LogOperation.RemoveWriter;
+import io.epochstore.core.format.log.LogOperation.SealSegment;
+import io.epochstore.core.format.log.LogOperation.SetRetention;
+import io.epochstore.core.format.log.LogOperation.TruncateSegment;
+import java.util.UUID;
+import java.util.function.IntFunction;
+
+/** The stored format of log headers, specified in {@code docs/formats/log.md}. A group is one segment's operations. */
+final class LogCodec {
+    private static final int CREATE_SEGMENT = 1;
+    private static final int OPEN_WRITER = 2;
+    private static final int APPEND_DATA = 3;
+    private static final int SEAL_SEGMENT = 4;
+    private static final int TRUNCATE_SEGMENT = 5;
+    private static final int DELETE_SEGMENT = 6;
+    private static final int SET_RETENTION = 7;
+    private static final int REMOVE_WRITER = 8;
+
+    private static final int TYPICAL_OPERATION_BYTES = 48;
+
+    private LogCodec() {}
+
+    /** Returns the body of the envelope. */
+    static byte[] encodeBody(
+            long committedOffset,
+            long commitTimeMillis,
+            SegmentGroups groups,
+            IntFunction<LogOperation> operationAtIndex) {
+        var body = new BinaryWriter((groups.getOperationCount() + 1) * TYPICAL_OPERATION_BYTES);
+        body.writeVarLong(committedOffset).writeLong(commitTimeMillis).writeVarInt(groups.getGroupCount());
+        for (int groupIndex = 0; groupIndex < groups.getGroupCount(); groupIndex++) {
+            int operationCount = groups.getOperationCount(groupIndex);
+            body.writeVarLong(groups.getSegmentId(groupIndex)).writeVarInt(operationCount);
+            for (int index = 0; index < operationCount; index++) {
+                writeOperation(operationAtIndex.apply(groups.getOperationIndex(groupIndex, index)), body);
+            }
+        }
+        return body.toByteArray();
+    }
+
+    /** Decodes a slot from {@code bytes}, which must include its whole envelope. */
+    static Slot<LogHeader> decode(UUID clusterId, LogKey key, byte[] bytes) {
+        return Envelope.decodeSlot(
+                clusterId, key, bytes, body -> readHeader(body, key, Envelope.readLength(key.format(), bytes)));
+    }
+
+    private static Slot.Written<LogHeader> readHeader(BinaryReader body, LogKey key, int envelopeBytes) {
+        try {
+            var header = new LogHeader(key, body.readRawBytes(body.getRemaining()), envelopeBytes);
+            return new Slot.Written<>(header, header.committedOffset());
+        } catch (IllegalArgumentException | ArithmeticException exception) {
+            throw body.newCorruption("invalid log header: " + exception.getMessage());
+        }
+    }
+
+    private static void writeOperation(LogOperation operation, BinaryWriter writer) {
+        switch (operation) {
+            case AppendData append ->
+                writer.writeByte(APPEND_DATA)
+                        .writeUuid(append.writerId())
+                        .writeVarLong(append.generation())
+                        .writeVarLong(append.sequence())
+                        .writeVarLong(append.acknowledgedSequence())
+                        .writeVarLong(append.offset())
+                        .writeVarInt(append.length())
+                        .writeInt(append.crc32c());
+            case CreateSegment create ->
+                writeRetention(
+                                create.retention(),
+                                writer.writeByte(CREATE_SEGMENT).writeString(create.name()))
+                        .writeLong(create.creationToken());
+            case OpenWriter open ->
+                writer.writeByte(OPEN_WRITER)
+                        .writeUuid(open.writerId())
+                        .writeVarLong(open.generation())
+                        .writeVarLong(open.lastSequence())
+                        .writeLong(open.openToken());
+            case RemoveWriter remove -> writer.writeByte(REMOVE_WRITER).writeUuid(remove.writerId());
+            case SealSegment _ -> writer.writeByte(SEAL_SEGMENT);
+            case TruncateSegment truncate -> writer.writeByte(TRUNCATE_SEGMENT).writeVarLong(truncate.startOffset());
+            case DeleteSegment delete -> writer.writeByte(DELETE_SEGMENT).writeString(delete.name());
+            case SetRetention set -> writeRetention(set.retention(), writer.writeByte(SET_RETENTION));
+        }
+    }
+
+    static LogOperation readOperation(BinaryReader reader, long segmentId) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case APPEND_DATA ->
+                new AppendData(
+                        segmentId,
+                        reader.readUuid(),
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readVarInt(),
+                        reader.readInt());
+            case CREATE_SEGMENT ->
+                new CreateSegment(segmentId, reader.readString(), readRetention(reader), reader.readLong());
+            case OPEN_WRITER ->
+                new OpenWriter(
+                        segmentId, reader.readUuid(), reader.readVarLong(), reader.readVarLong(), reader.readLong());
+            case REMOVE_WRITER -> new RemoveWriter(segmentId, reader.readUuid());
+            case SEAL_SEGMENT -> new SealSegment(segmentId);
+            case TRUNCATE_SEGMENT -> new TruncateSegment(segmentId, reader.readVarLong());
+            case DELETE_SEGMENT -> new DeleteSegment(segmentId, reader.readString());
+            case SET_RETENTION -> new SetRetention(segmentId, readRetention(reader));
+            default -> throw reader.newUnknownTag("log operation", tag);
+        };
+    }
+
+    private static BinaryWriter writeRetention(RetentionPolicy retention, BinaryWriter writer) {
+        return writer.writeVarLong(retention.maxAgeMillis()).writeVarLong(retention.maxSizeBytes());
+    }
+
+    private static RetentionPolicy readRetention(BinaryReader reader) {
+        return new RetentionPolicy(reader.readVarLong(), reader.readVarLong());
+    }
+}

@@ -1,0 +1,236 @@
+package io.epochstore.core.format.log;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkElementIndex;
+
+import io.epochstore.core.format.layout.BinaryReader;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.log.LogOperation.AppendData;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.RandomAccess;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything in a log chunk except its payloads. Immutable.
+ *
+ * <p>A header lives until its checkpoint, which is long enough for the garbage collector to copy it several times. It
+ * therefore keeps its appends encoded, and indexes them with primitive arrays: no object is retained for an append or
+ * for a segment.
+ */
+public final class LogHeader {
+    // Estimated heap sizes.
+    private static final int FIXED_BYTES = 512;
+    private static final int SEGMENT_INDEX_BYTES = 2 * Long.BYTES + 3 * Integer.BYTES;
+    private static final int CONTROL_OPERATION_BYTES = 96;
+
+    private final LogKey key;
+    private final String formattedKey;
+    private final byte[] body;
+    private final long committedOffset;
+    private final long commitTimeMillis;
+    private final int appendCount;
+    private final List<LogOperation> controlOperations;
+
+    // One element for each segment.
+    private final long[] segmentIds;
+    private final long[] startOffsets;
+    private final int[] bodyPositions;
+
+    // The start of each segment's range, and then the end of the last one.
+    private final int[] payloadPositions;
+    private final int[] controlIndexes;
+
+    /**
+     * Indexes the {@code body} of an envelope of {@code envelopeBytes}, and takes ownership of it. Assembly and recovery
+     * both use this constructor, so both check the window, the order of segments and the contiguity of appends.
+     */
+    LogHeader(LogKey key, byte[] body, int envelopeBytes) {
+        this.key = key;
+        this.formattedKey = key.format();
+        this.body = body;
+        var reader = new BinaryReader(formattedKey, body);
+        committedOffset = reader.readVarLong();
+        commitTimeMillis = reader.readLong();
+        checkArgument(
+                committedOffset <= key.offset() && key.offset() - committedOffset < Format.LOG_WINDOW,
+                "slot %s is outside the window at committedOffset %s",
+                key.offset(),
+                committedOffset);
+        int segmentCount = reader.readVarInt();
+        checkArgument(segmentCount <= reader.getRemaining(), "segment count %s exceeds the body size", segmentCount);
+        segmentIds = new long[segmentCount];
+        startOffsets = new long[segmentCount];
+        bodyPositions = new int[segmentCount];
+        payloadPositions = new int[segmentCount + 1];
+        controlIndexes = new int[segmentCount + 1];
+        payloadPositions[0] = envelopeBytes;
+        List<LogOperation> controls = new ArrayList<>();
+        int operationCount = 0;
+        for (int index = 0; index < segmentCount; index++) {
+            operationCount += indexSegment(index, reader, controls);
+        }
+        reader.expectEnd();
+        appendCount = operationCount - controls.size();
+        controlOperations = List.copyOf(controls);
+    }
+
+    /** Reads one group into the arrays at {@code index} and into {@code controls}. Returns its operation count. */
+    private int indexSegment(int index, BinaryReader reader, List<LogOperation> controls) {
+        long segmentId = reader.readVarLong();
+        long previousId = index == 0 ? -1 : segmentIds[index - 1];
+        checkArgument(segmentId > previousId, "segment %s follows segment %s", segmentId, previousId);
+        segmentIds[index] = segmentId;
+        bodyPositions[index] = reader.getPosition();
+        int operationCount = reader.readVarInt();
+        checkArgument(operationCount > 0, "segment %s has no operations", segmentId);
+        int payloadLength = 0;
+        for (int remaining = operationCount; remaining > 0; remaining--) {
+            LogOperation operation = LogCodec.readOperation(reader, segmentId);
+            if (operation instanceof AppendData append) {
+                if (payloadLength == 0) {
+                    startOffsets[index] = append.offset();
+                }
+                checkContiguous(append, startOffsets[index] + payloadLength);
+                payloadLength = Math.addExact(payloadLength, append.length());
+            } else {
+                controls.add(operation);
+            }
+        }
+        payloadPositions[index + 1] = Math.addExact(payloadPositions[index], payloadLength);
+        controlIndexes[index + 1] = controls.size();
+        return operationCount;
+    }
+
+    private static void checkContiguous(AppendData append, long expectedOffset) {
+        checkArgument(
+                append.getEndOffset() > append.offset(),
+                "append at offset %s has invalid length %s",
+                append.offset(),
+                append.length());
+        checkArgument(
+                append.offset() == expectedOffset,
+                "append has offset %s, expected %s",
+                append.offset(),
+                expectedOffset);
+    }
+
+    public LogKey key() {
+        return key;
+    }
+
+    /** Returns the epoch's lowest uncommitted slot when the chunk was assembled. */
+    public long committedOffset() {
+        return committedOffset;
+    }
+
+    public long commitTimeMillis() {
+        return commitTimeMillis;
+    }
+
+    /** Returns the size of the whole chunk. */
+    public int sizeBytes() {
+        return payloadPositions[segmentIds.length];
+    }
+
+    /**
+     * Returns a view in ascending id order. Ids increase with creation, so in this order the deletion of a name precedes
+     * its re-creation.
+     */
+    public List<SegmentOperations> segments() {
+        return new SegmentList();
+    }
+
+    public Optional<SegmentOperations> findSegment(long segmentId) {
+        int index = Arrays.binarySearch(segmentIds, segmentId);
+        return index < 0 ? Optional.empty() : Optional.of(getSegment(index));
+    }
+
+    /** Returns the heap that this header retains, besides the decoded copies of segment names. */
+    public long estimateHeapBytes() {
+        return FIXED_BYTES
+                + (long) body.length
+                + (long) SEGMENT_INDEX_BYTES * segmentIds.length
+                + (long) CONTROL_OPERATION_BYTES * controlOperations.size();
+    }
+
+    public int getAppendCount() {
+        return appendCount;
+    }
+
+    public int getPayloadBytes() {
+        return sizeBytes() - payloadPositions[0];
+    }
+
+    /** Returns the operations other than appends, in the order of {@link #segments()}. */
+    public List<LogOperation> getControlOperations() {
+        return controlOperations;
+    }
+
+    private SegmentOperations getSegment(int index) {
+        return new SegmentOperations(
+                this,
+                index,
+                segmentIds[index],
+                startOffsets[index],
+                payloadPositions[index],
+                payloadPositions[index + 1] - payloadPositions[index]);
+    }
+
+    /** Returns the position in the chunk of each segment's payloads. */
+    int[] copyPayloadPositions() {
+        return payloadPositions.clone();
+    }
+
+    List<LogOperation> sliceControlOperations(int index) {
+        return controlOperations.isEmpty()
+                ? controlOperations
+                : controlOperations.subList(controlIndexes[index], controlIndexes[index + 1]);
+    }
+
+    /** Decodes all operations in the order of {@link #segments()}. */
+    public void forEachOperation(Consumer<LogOperation> action) {
+        for (int index = 0; index < segmentIds.length; index++) {
+            decodeOperations(index, action);
+        }
+    }
+
+    void decodeOperations(int index, Consumer<LogOperation> action) {
+        var reader = new BinaryReader(formattedKey, body, bodyPositions[index], body.length - bodyPositions[index]);
+        for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+            action.accept(LogCodec.readOperation(reader, segmentIds[index]));
+        }
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof LogHeader header && key.equals(header.key) && Arrays.equals(body, header.body);
+    }
+
+    @Override
+    public int hashCode() {
+        return key.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return "log header " + formattedKey;
+    }
+
+    private final class SegmentList extends AbstractList<SegmentOperations> implements RandomAccess {
+        @Override
+        public SegmentOperations get(int index) {
+            return getSegment(checkElementIndex(index, size()));
+        }
+
+        @Override
+        public int size() {
+            return segmentIds.length;
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.epochstore.core.format.log;
+
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.WriterKey;
+import java.util.UUID;
+
+/** A user operation with its resulting values, so that replay needs neither payloads nor tables. */
+public sealed interface LogOperation {
+    long segmentId();
+
+    /** An operation that changes a writer's row. */
+    sealed interface WriterOperation extends LogOperation {
+        UUID writerId();
+
+        default WriterKey getWriterKey() {
+            return new WriterKey(segmentId(), writerId());
+        }
+    }
+
+    /** Creates an empty segment. {@code creationToken} identifies the request, for deduplicating its retries. */
+    record CreateSegment(long segmentId, String name, RetentionPolicy retention, long creationToken)
+            implements LogOperation {}
+
+    /** Starts a generation of a writer, which fences its earlier generations and continues after {@code lastSequence}. */
+    record OpenWriter(long segmentId, UUID writerId, long generation, long lastSequence, long openToken)
+            implements WriterOperation {}
+
+    /**
+     * Appends {@code length} bytes at the segment offset {@code offset}.
+     *
+     * @param acknowledgedSequence the highest sequence whose result the writer had seen
+     * @param crc32c the client's checksum of the payload
+     */
+    record AppendData(
+            long segmentId,
+            UUID writerId,
+            long generation,
+            long sequence,
+            long acknowledgedSequence,
+            long offset,
+            int length,
+            int crc32c)
+            implements WriterOperation {
+        public long getEndOffset() {
+            return offset + length;
+        }
+    }
+
+    /** Deletes a writer's row. A later {@link OpenWriter} of its id starts at sequence 0. */
+    record RemoveWriter(long segmentId, UUID writerId) implements WriterOperation {}
+
+    /** Makes a segment read-only. */
+    record SealSegment(long segmentId) implements LogOperation {}
+
+    /** Discards the bytes before {@code startOffset}. */
+    record TruncateSegment(long segmentId, long startOffset) implements LogOperation {}
+
+    /** Deletes a segment and frees its name. */
+    record DeleteSegment(long segmentId, String name) implements LogOperation {}
+
+    /** Replaces a segment's retention policy. */
+    record SetRetention(long segmentId, RetentionPolicy retention) implements LogOperation {}
+}

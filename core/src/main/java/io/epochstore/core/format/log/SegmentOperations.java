@@ -1,0 +1,43 @@
+package io.epochstore.core.format.log;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One segment's part of a log chunk. Its payloads are contiguous both in the segment and in the chunk.
+ *
+ * @param index the index of this part in the segments of {@code header}
+ * @param startOffset the segment offset of the first appended byte, or 0 if there is no append
+ * @param payloadPosition the index of that byte in the log chunk
+ * @param payloadLength the total length of the appends
+ */
+public record SegmentOperations(
+        LogHeader header, int index, long segmentId, long startOffset, int payloadPosition, int payloadLength) {
+    /** Returns all operations in commit order. Each call decodes them again. */
+    public List<LogOperation> decodeOperations() {
+        List<LogOperation> operations = new ArrayList<>();
+        header.decodeOperations(index, operations::add);
+        return operations;
+    }
+
+    /** Returns the operations other than appends, in commit order. */
+    public List<LogOperation> getControlOperations() {
+        return header.sliceControlOperations(index);
+    }
+
+    public long getEndOffset() {
+        return startOffset + payloadLength;
+    }
+
+    /** Returns the index in the log chunk of the byte at {@code segmentOffset}, which may be the end offset. */
+    public int getPosition(long segmentOffset) {
+        checkArgument(
+                segmentOffset >= startOffset && segmentOffset <= getEndOffset(),
+                "segmentOffset %s is outside the payload at offset %s",
+                segmentOffset,
+                startOffset);
+        return payloadPosition + (int) (segmentOffset - startOffset);
+    }
+}

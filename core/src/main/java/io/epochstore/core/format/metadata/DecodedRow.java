@@ -1,0 +1,58 @@
+package io.epochstore.core.format.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.table.Row;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of any table, for display.
+ *
+ * @param key the fields of the key: a segment name, or numbers
+ * @param value a typed row, a number or opaque bytes; null for a tombstone
+ */
+public record DecodedRow(
+        String table, List<?> key, @Nullable Object value) {
+    /** Decodes {@code row}, which was read from the table chunk {@code source}. */
+    public static DecodedRow decode(TableKey source, Row row) {
+        byte[] key = row.getKey();
+        Table table = Arrays.stream(Table.values())
+                .filter(candidate -> key.length > 0 && candidate.encodeKey()[0] == key[0])
+                .findFirst()
+                .orElseThrow(() -> new CorruptObjectException(
+                        source, "row " + HexFormat.of().formatHex(key) + " belongs to no table"));
+        return new DecodedRow(
+                table.name(),
+                decodeKey(table, key),
+                row.isTombstone() ? null : decodeValue(new RowCodec(source.containerId()), table, row));
+    }
+
+    private static List<?> decodeKey(Table table, byte[] key) {
+        return table == Table.SEGMENT_NAMES || table == Table.QUARANTINE
+                ? List.of(new String(key, 1, key.length - 1, UTF_8))
+                : IntStream.range(0, (key.length - 1) / Long.BYTES)
+                        .mapToObj(index -> Table.decodeField(key, index))
+                        .toList();
+    }
+
+    private static Object decodeValue(RowCodec codec, Table table, Row row) {
+        return switch (table) {
+            case COUNTERS, SEGMENT_NAMES -> codec.decodeNumber(row);
+            case AUDIT_STATE, PENDING_MARKS -> row.getValue();
+            case SEGMENTS -> codec.decodeSegment(row);
+            case SEGMENT_PROGRESS -> codec.decodeProgress(row);
+            case WRITERS -> codec.decodeWriter(row);
+            case PACKS -> codec.decodePack(row);
+            case GARBAGE -> codec.decodeGarbage(row);
+            case QUARANTINE -> codec.decodeQuarantine(row);
+            case EXTENTS -> codec.decodeExtent(row);
+            case DAMAGED_EXTENTS -> codec.decodeDamagedExtent(row);
+        };
+    }
+}

@@ -1,0 +1,185 @@
+package io.epochstore.core.format.metadata;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.table.Row;
+import io.epochstore.core.format.table.TableStore;
+import io.epochstore.core.format.table.TableView;
+import io.epochstore.core.format.table.WriteBatch;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+
+/** Changes to one version of the tables. Its reads see its own writes. Changes of packs and garbage may block. Not thread-safe. */
+public final class MetadataBatch extends MetadataView {
+    private final WriteBatch changes;
+
+    MetadataBatch(RowCodec codec, TableView base, WriteBatch changes) {
+        super(codec, base.withBatch(changes));
+        this.changes = changes;
+    }
+
+    /** Returns the changes, for {@link TableStore#flush}. */
+    public WriteBatch getChanges() {
+        return changes;
+    }
+
+    public boolean isEmpty() {
+        return changes.getRowCount() == 0;
+    }
+
+    public void putCounter(Counter counter, long value) {
+        changes.put(RowCodec.encodeNumber(Table.COUNTERS.encodeKey(counter.getCode()), value));
+    }
+
+    /** Records that commit times from {@code startMillis} on may be early. This can lower the start of an open interval. */
+    public void openSuspectInterval(long startMillis) {
+        addSuspectInterval(startMillis, OPEN_END_MILLIS);
+    }
+
+    /** Records that all commits of the suspect intervals that end at {@code oldEndsMillis} happened by {@code endMillis}. */
+    public void closeSuspectIntervals(List<Long> oldEndsMillis, long endMillis) {
+        findSuspectStartMillis(endMillis).ifPresent(startMillis -> addSuspectInterval(startMillis, endMillis));
+        oldEndsMillis.stream()
+                .filter(end -> end > endMillis)
+                .forEach(end -> changes.delete(encodeSuspectIntervalKey(end)));
+    }
+
+    /** Records that commits with times from {@code startMillis} on may really have happened as late as {@code endMillis}. */
+    public void addSuspectInterval(long startMillis, long endMillis) {
+        // Starts must not decrease in key order: drop the intervals inside this one, and start no later than the next.
+        findSuspectEndsWithin(startMillis, endMillis).forEach(end -> changes.delete(encodeSuspectIntervalKey(end)));
+        long minStartMillis =
+                Math.min(startMillis, findSuspectStartMillis(endMillis).orElse(startMillis));
+        changes.put(RowCodec.encodeNumber(encodeSuspectIntervalKey(endMillis), minStartMillis));
+    }
+
+    public void putAuditState(byte[] state) {
+        changes.put(new Row(Table.AUDIT_STATE.encodeKey(), state.clone()));
+    }
+
+    /** Puts the row by id. The name changes rarely, so {@link #putSegmentName} writes it separately. */
+    public void putSegment(SegmentRow segment) {
+        changes.put(RowCodec.encodeSegment(segment));
+    }
+
+    /** Removes the last rows of a deleted segment, after its name, extents and writers are gone. */
+    public void deleteSegment(long segmentId) {
+        changes.delete(Table.SEGMENTS.encodeKey(segmentId));
+        changes.delete(Table.SEGMENT_PROGRESS.encodeKey(segmentId));
+        deletePendingMark(segmentId);
+    }
+
+    public void putSegmentName(String name, long segmentId) {
+        changes.put(RowCodec.encodeNumber(Table.SEGMENT_NAMES.encodeKey(name), segmentId));
+    }
+
+    /** Frees {@code name}. If the name is also reused in this batch, call this first: the last change wins. */
+    public void deleteSegmentName(String name) {
+        changes.delete(Table.SEGMENT_NAMES.encodeKey(name));
+    }
+
+    public void putProgress(SegmentProgressRow progress) {
+        changes.put(RowCodec.encodeProgress(progress));
+    }
+
+    /** Records that a segment was truncated or deleted, so that its extents need marking. */
+    public void putPendingMark(long segmentId) {
+        changes.put(new Row(Table.PENDING_MARKS.encodeKey(segmentId), new byte[0]));
+    }
+
+    public void deletePendingMark(long segmentId) {
+        changes.delete(Table.PENDING_MARKS.encodeKey(segmentId));
+    }
+
+    public void putWriter(WriterRow writer) {
+        changes.put(RowCodec.encodeWriter(writer));
+    }
+
+    public void deleteWriter(WriterKey key) {
+        changes.delete(RowCodec.encodeWriterKey(key));
+    }
+
+    /** Adds an extent that overlaps no other. */
+    public void putExtent(ExtentRow extent) {
+        changes.put(RowCodec.encodeExtent(extent));
+        if (extent.isInLog()) {
+            changes.put(RowCodec.encodeNumber(RowCodec.encodeDamagedExtentKey(extent), extent.length()));
+        }
+    }
+
+    /** Removes a truncated extent. Compaction must use {@link #replaceExtents}: its output has the key of its last input. */
+    public void deleteExtent(ExtentRow extent) {
+        changes.delete(RowCodec.encodeExtentKey(extent));
+        if (extent.isInLog()) {
+            changes.delete(RowCodec.encodeDamagedExtentKey(extent));
+        }
+    }
+
+    /** Replaces the consecutive extents {@code inputs} with {@code output}, which covers the same bytes. */
+    public void replaceExtents(List<ExtentRow> inputs, ExtentRow output) {
+        long offset = output.startOffset();
+        for (ExtentRow input : inputs) {
+            checkArgument(
+                    input.segmentId() == output.segmentId() && input.startOffset() == offset,
+                    "input %s does not continue output %s at offset %s",
+                    input,
+                    output,
+                    offset);
+            offset = input.getEndOffset();
+        }
+        checkArgument(
+                offset == output.getEndOffset(), "inputs end at %s, the output at %s", offset, output.getEndOffset());
+        inputs.forEach(this::deleteExtent);
+        putExtent(output);
+    }
+
+    public void putPack(PackRow pack) {
+        Row row = RowCodec.encodePack(pack);
+        changes.put(row);
+        if (Arrays.compareUnsigned(row.getKey(), getPackHead()) < 0) {
+            putPackHead(pack.key());
+        }
+    }
+
+    void deletePack(PackKey key) {
+        changes.delete(RowCodec.encodePackKey(key));
+        putPackHead(scanPacks().findFirst().map(PackRow::key).orElse(key));
+    }
+
+    private void putPackHead(PackKey key) {
+        putCounter(Counter.PACK_HEAD_EPOCH, key.epoch());
+        putCounter(Counter.PACK_HEAD_OFFSET, key.offset());
+    }
+
+    public void putQuarantine(QuarantineRow row) {
+        changes.put(row.encode());
+    }
+
+    /** Appends {@code key} to the garbage queue. */
+    public void addGarbage(ChunkKey key, long sizeBytes, long markTimeMillis) {
+        long sequence = getCounter(Counter.GARBAGE_TAIL);
+        changes.put(RowCodec.encodeGarbage(new GarbageRow(sequence, key, sizeBytes, markTimeMillis)));
+        putCounter(Counter.GARBAGE_TAIL, sequence + 1);
+        addToGarbageTotals(1, sizeBytes);
+    }
+
+    /** Removes {@code collected} from the garbage queue, and moves its head to the first remaining row. */
+    public void removeGarbage(Collection<GarbageRow> collected) {
+        collected.forEach(row -> changes.delete(Table.GARBAGE.encodeKey(row.sequence())));
+        addToGarbageTotals(
+                -collected.size(),
+                -collected.stream().mapToLong(GarbageRow::sizeBytes).sum());
+        putCounter(
+                Counter.GARBAGE_HEAD,
+                scanGarbage().findFirst().map(GarbageRow::sequence).orElseGet(() -> getCounter(Counter.GARBAGE_TAIL)));
+    }
+
+    private void addToGarbageTotals(int chunkCount, long sizeBytes) {
+        putCounter(Counter.GARBAGE_CHUNKS, getCounter(Counter.GARBAGE_CHUNKS) + chunkCount);
+        putCounter(Counter.GARBAGE_BYTES, getCounter(Counter.GARBAGE_BYTES) + sizeBytes);
+    }
+}

@@ -1,0 +1,280 @@
+package io.epochstore.core.format.metadata;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.table.KeyBound;
+import io.epochstore.core.format.table.Row;
+import io.epochstore.core.format.table.TableView;
+import io.epochstore.core.format.table.WriteBatch;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Reads the typed rows of one version of the tables. Immutable and thread-safe, unless it is a {@link MetadataBatch}.
+ *
+ * <p>Methods block and fail as {@link TableView} describes. Scans are lazy streams in key order that need no closing:
+ * bound them with {@code limit} or {@code takeWhile}. Batched lookups run in parallel and keep the order of their keys.
+ */
+public sealed class MetadataView permits MetadataBatch {
+    /** The end of a suspect interval that is still open. */
+    static final long OPEN_END_MILLIS = Long.MAX_VALUE;
+
+    private final TableView rows;
+    private final RowCodec codec;
+
+    public MetadataView(int containerId, TableView rows) {
+        this(new RowCodec(containerId), rows);
+    }
+
+    MetadataView(RowCodec codec, TableView rows) {
+        this.codec = codec;
+        this.rows = rows;
+    }
+
+    /** Returns an empty batch of changes to this version. */
+    public MetadataBatch newBatch() {
+        return new MetadataBatch(codec, rows, new WriteBatch());
+    }
+
+    public long getCounter(Counter counter) {
+        return rows.get(Table.COUNTERS.encodeKey(counter.getCode()))
+                .map(codec::decodeNumber)
+                .orElse(0L);
+    }
+
+    /**
+     * Returns a lower bound on the recorded time of all commits that really happened at or after {@code timeMillis}: the
+     * start of the suspect interval that contains {@code timeMillis}, or else {@code timeMillis} itself.
+     */
+    public long findMinCommitTimeMillis(long timeMillis) {
+        return Math.min(timeMillis, findSuspectStartMillis(timeMillis).orElse(timeMillis));
+    }
+
+    /** Scans the ends of the suspect intervals from {@code minEndMillis} on. That of an open interval is the last. */
+    public Stream<Long> scanSuspectEnds(long minEndMillis) {
+        return rows.scan(encodeSuspectIntervalKey(minEndMillis), Table.COUNTERS.getEnd(Counter.SUSPECT_INTERVAL_CODE))
+                .map(row -> codec.decodeKeyField(row.getKey(), 1));
+    }
+
+    /**
+     * Returns the lowest start of the suspect intervals that end at or after {@code minEndMillis}. Starts never decrease
+     * in key order, so one row decides.
+     */
+    OptionalLong findSuspectStartMillis(long minEndMillis) {
+        return rows.scan(
+                        encodeSuspectIntervalKey(Math.max(0, minEndMillis)),
+                        Table.COUNTERS.getEnd(Counter.SUSPECT_INTERVAL_CODE))
+                .mapToLong(codec::decodeNumber)
+                .findFirst();
+    }
+
+    /** Returns the ends of the suspect intervals within the range from {@code startMillis} to {@code endMillis}. */
+    List<Long> findSuspectEndsWithin(long startMillis, long endMillis) {
+        return rows.scan(
+                        encodeSuspectIntervalKey(startMillis),
+                        Table.COUNTERS.getEnd(Counter.SUSPECT_INTERVAL_CODE, endMillis))
+                .filter(row -> codec.decodeNumber(row) >= startMillis)
+                .map(row -> codec.decodeKeyField(row.getKey(), 1))
+                .toList();
+    }
+
+    static byte[] encodeSuspectIntervalKey(long endMillis) {
+        return Table.COUNTERS.encodeKey(Counter.SUSPECT_INTERVAL_CODE, endMillis);
+    }
+
+    /** Returns the audit's cursor and schedule, in the audit's own encoding. */
+    public Optional<byte[]> getAuditState() {
+        return rows.get(Table.AUDIT_STATE.encodeKey()).map(Row::getValue);
+    }
+
+    /** Returns the segment, which may be in the state {@link SegmentRow.State#DELETED}. */
+    public Optional<SegmentRow> getSegment(long segmentId) {
+        return rows.get(Table.SEGMENTS.encodeKey(segmentId)).map(codec::decodeSegment);
+    }
+
+    public List<Optional<SegmentRow>> getSegments(List<Long> segmentIds) {
+        return getAll(segmentIds, Table.SEGMENTS::encodeKey, codec::decodeSegment);
+    }
+
+    /** Returns the id of the segment that has {@code name} and is not deleted. */
+    public Optional<Long> getSegmentId(String name) {
+        return getSegmentIds(List.of(name)).getFirst();
+    }
+
+    public List<Optional<Long>> getSegmentIds(List<String> names) {
+        return getAll(names, Table.SEGMENT_NAMES::encodeKey, codec::decodeNumber);
+    }
+
+    /** Scans the segments from {@code firstSegmentId} on, deleted ones included. */
+    public Stream<SegmentRow> scanSegments(long firstSegmentId) {
+        return scanTable(Table.SEGMENTS, firstSegmentId).map(codec::decodeSegment);
+    }
+
+    /** Returns up to {@code limit} segments whose names have {@code prefix} and follow {@code afterName}, in UTF-8 byte order. */
+    public List<SegmentRow> listSegments(String prefix, String afterName, int limit) {
+        byte[] prefixKey = Table.SEGMENT_NAMES.encodeKey(prefix);
+        KeyBound successor = KeyBound.before(Table.SEGMENT_NAMES.encodeKey(afterName + '\0'));
+        List<Long> segmentIds = rows.scan(prefixKey, successor, KeyBound.afterPrefix(prefixKey))
+                .limit(limit)
+                .map(codec::decodeNumber)
+                .toList();
+        List<SegmentRow> segments =
+                getSegments(segmentIds).stream().flatMap(Optional::stream).toList();
+        checkState(segments.size() == segmentIds.size(), "one of the named segments %s has no row", segmentIds);
+        return segments;
+    }
+
+    /** Returns the progress of marking in a segment; its offset is 0 if there has been none. */
+    public SegmentProgressRow getProgress(long segmentId) {
+        return rows.get(Table.SEGMENT_PROGRESS.encodeKey(segmentId))
+                .map(codec::decodeProgress)
+                .orElseGet(() -> new SegmentProgressRow(segmentId, 0));
+    }
+
+    /** Scans the ids, from {@code firstSegmentId} on, of truncated or deleted segments whose extents may need marking. */
+    public Stream<Long> scanPendingMarks(long firstSegmentId) {
+        return scanTable(Table.PENDING_MARKS, firstSegmentId).map(row -> codec.decodeKeyField(row.getKey(), 0));
+    }
+
+    /** Passes the row of each of {@code keys} to {@code action}, in key order. Together, they may not fit in memory. */
+    public void forEachWriter(Collection<WriterKey> keys, BiConsumer<WriterKey, Optional<WriterRow>> action) {
+        List<WriterKey> sortedKeys = keys.stream().sorted().toList();
+        Iterator<WriterKey> nextKeys = sortedKeys.iterator();
+        rows.forEach(
+                Lists.transform(sortedKeys, RowCodec::encodeWriterKey),
+                row -> action.accept(nextKeys.next(), row.map(codec::decodeWriter)));
+    }
+
+    /** Scans the writers of one segment. */
+    public Stream<WriterRow> scanWriters(long segmentId) {
+        return rows.scan(Table.WRITERS.encodeKey(segmentId), Table.WRITERS.getEnd(segmentId))
+                .map(codec::decodeWriter);
+    }
+
+    /** Scans the writers of all segments from {@code firstKey} on. Writer ids are ordered as unsigned numbers. */
+    public Stream<WriterRow> scanAllWriters(WriterKey firstKey) {
+        return rows.scan(RowCodec.encodeWriterKey(firstKey), Table.WRITERS.getEnd())
+                .map(codec::decodeWriter);
+    }
+
+    /** Scans the extents of a segment that end after {@code offset}. */
+    public Stream<ExtentRow> scanExtents(long segmentId, long offset) {
+        return rows.scan(Table.EXTENTS.encodeKey(segmentId, offset + 1), Table.EXTENTS.getEnd(segmentId))
+                .map(codec::decodeExtent);
+    }
+
+    /** Scans the extents of all segments. */
+    public Stream<ExtentRow> scanAllExtents() {
+        return scanTable(Table.EXTENTS).map(codec::decodeExtent);
+    }
+
+    /** Returns the extent that contains the byte at {@code offset}. */
+    public Optional<ExtentRow> findExtent(long segmentId, long offset) {
+        // No extent is longer than this, so a lookup in a truncated prefix does not cross all of its tombstones.
+        KeyBound end = Table.EXTENTS.getEnd(segmentId, LongMath.saturatedAdd(offset, Integer.MAX_VALUE));
+        return rows.scan(Table.EXTENTS.encodeKey(segmentId, offset + 1), end)
+                .findFirst()
+                .map(codec::decodeExtent)
+                .filter(extent -> extent.startOffset() <= offset);
+    }
+
+    /**
+     * Returns whether an extent references {@code key}. The lookup starts above the extents that marking has removed,
+     * because crossing their tombstones for each of their chunks takes quadratic time.
+     */
+    public boolean isReferenced(SegmentChunkKey key) {
+        long segmentId = key.segmentId();
+        long offset = Math.max(key.startOffset(), getProgress(segmentId).markedOffset());
+        return getSegment(segmentId).isPresent()
+                && findExtent(segmentId, offset)
+                        .filter(extent -> !extent.isLost() && extent.chunk().equals(key))
+                        .isPresent();
+    }
+
+    /** Returns whether a damaged extent keeps the checkpointed log chunk {@code key}. */
+    public boolean isReferenced(LogKey key) {
+        return rows.scan(
+                        Table.DAMAGED_EXTENTS.encodeKey(key.epoch(), key.offset()),
+                        Table.DAMAGED_EXTENTS.getEnd(key.epoch(), key.offset()))
+                .findFirst()
+                .isPresent();
+    }
+
+    /** Scans the extents that reference a log chunk, in log order. */
+    public Stream<DamagedExtentRow> scanDamagedExtents() {
+        return scanTable(Table.DAMAGED_EXTENTS).map(codec::decodeDamagedExtent);
+    }
+
+    /**
+     * Returns an append boundary, not below {@code minOffset}, at or before the first byte from {@code minOffset} on that
+     * committed at or after {@code timeMillis}. Returns empty if no extent has such a byte. Costs as much as a lookup by offset.
+     */
+    public OptionalLong findOffsetByTime(long segmentId, long minOffset, long timeMillis) {
+        return rows.scan(
+                        Table.EXTENTS.encodeKey(segmentId, minOffset + 1),
+                        codec.getExtentTimeBound(segmentId, timeMillis),
+                        Table.EXTENTS.getEnd(segmentId))
+                .mapToLong(row -> Math.max(minOffset, codec.decodeExtent(row).findOffsetByTime(timeMillis)))
+                .findFirst();
+    }
+
+    public Optional<PackRow> getPack(PackKey key) {
+        return rows.get(RowCodec.encodePackKey(key)).map(codec::decodePack);
+    }
+
+    public List<Optional<PackRow>> getPacks(List<PackKey> keys) {
+        return getAll(keys, RowCodec::encodePackKey, codec::decodePack);
+    }
+
+    /** Scans all packs by epoch and offset, which is from the oldest to the newest. */
+    public Stream<PackRow> scanPacks() {
+        return rows.scan(getPackHead(), Table.PACKS.getEnd()).map(codec::decodePack);
+    }
+
+    /** Returns the row key at which a scan of packs starts, so that it skips the tombstones of older packs. */
+    byte[] getPackHead() {
+        return Table.PACKS.encodeKey(getCounter(Counter.PACK_HEAD_EPOCH), getCounter(Counter.PACK_HEAD_OFFSET));
+    }
+
+    /** Scans the garbage queue from its head. */
+    public Stream<GarbageRow> scanGarbage() {
+        return scanGarbage(0);
+    }
+
+    /** Scans the garbage queue from {@code firstSequence} on, without crossing the tombstones below its head. */
+    public Stream<GarbageRow> scanGarbage(long firstSequence) {
+        return scanTable(Table.GARBAGE, Math.max(firstSequence, getCounter(Counter.GARBAGE_HEAD)))
+                .map(codec::decodeGarbage);
+    }
+
+    public boolean isQuarantined(ChunkKey key) {
+        return rows.get(QuarantineRow.encodeKey(key)).isPresent();
+    }
+
+    public Stream<QuarantineRow> scanQuarantine() {
+        return scanTable(Table.QUARANTINE).map(codec::decodeQuarantine);
+    }
+
+    private Stream<Row> scanTable(Table table, long... firstKeyFields) {
+        return rows.scan(table.encodeKey(firstKeyFields), table.getEnd());
+    }
+
+    private <K, V> List<Optional<V>> getAll(List<K> keys, Function<K, byte[]> keyEncoder, Function<Row, V> decoder) {
+        return rows.getAll(keys.stream().map(keyEncoder).toList()).stream()
+                .map(row -> row.map(decoder))
+                .toList();
+    }
+}

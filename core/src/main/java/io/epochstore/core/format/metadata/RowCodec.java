@@ -1,0 +1,279 @@
+package io.epochstore.core.format.metadata;
+
+import com.google.common.primitives.ImmutableLongArray;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.layout.BinaryReader;
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.TaggedFields;
+import io.epochstore.core.format.table.KeyBound;
+import io.epochstore.core.format.table.Row;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+
+/** Converts between typed rows and the byte-array rows of one container. Thread-safe. */
+public final class RowCodec {
+    private static final int WRITER_FINGERPRINTS_TAG = 1;
+
+    /** The index of a state is its stored code. */
+    private static final List<SegmentRow.State> STATES =
+            List.of(SegmentRow.State.OPEN, SegmentRow.State.SEALED, SegmentRow.State.DELETED);
+
+    private final int containerId;
+    private final String sourceName;
+
+    public RowCodec(int containerId) {
+        this.containerId = containerId;
+        sourceName = ChunkKey.formatContainerPrefix(containerId) + "*/table/*";
+    }
+
+    static byte[] encodeWriterKey(WriterKey key) {
+        UUID writerId = key.writerId();
+        return Table.WRITERS.encodeKey(
+                key.segmentId(), writerId.getMostSignificantBits(), writerId.getLeastSignificantBits());
+    }
+
+    /**
+     * Keying by end offset makes every lookup a forward seek. The commit time increases with the offset, so the same
+     * order also serves a seek by time.
+     */
+    static byte[] encodeExtentKey(ExtentRow extent) {
+        return Table.EXTENTS.encodeKey(extent.segmentId(), extent.getEndOffset(), extent.getLastCommitTimeMillis());
+    }
+
+    /** Returns the position of the segment's first extent whose last commit is at or after {@code timeMillis}. */
+    KeyBound getExtentTimeBound(long segmentId, long timeMillis) {
+        KeyBound segmentStart = KeyBound.before(Table.EXTENTS.encodeKey(segmentId));
+        KeyBound segmentEnd = Table.EXTENTS.getEnd(segmentId);
+        return key -> segmentStart.isAfter(key) || (segmentEnd.isAfter(key) && decodeKeyField(key, 2) < timeMillis);
+    }
+
+    long decodeKeyField(byte[] key, int fieldIndex) {
+        return decodeValue(new Row(key, new byte[0]), _ -> Table.decodeField(key, fieldIndex));
+    }
+
+    static byte[] encodePackKey(PackKey key) {
+        return Table.PACKS.encodeKey(key.epoch(), key.offset());
+    }
+
+    public PackKey decodePackKey(byte[] key) {
+        return new PackKey(containerId, Table.decodeField(key, 0), Table.decodeField(key, 1));
+    }
+
+    static Row encodeNumber(byte[] key, long value) {
+        return new Row(key, new BinaryWriter().writeVarLong(value).toByteArray());
+    }
+
+    public long decodeNumber(Row row) {
+        return decodeValue(row, BinaryReader::readVarLong);
+    }
+
+    static Row encodeSegment(SegmentRow segment) {
+        BinaryWriter value = new BinaryWriter()
+                .writeString(segment.name())
+                .writeLong(segment.creationToken())
+                .writeByte(STATES.indexOf(segment.state()))
+                .writeVarLong(segment.startOffset())
+                .writeVarLong(segment.length())
+                .writeVarLong(segment.retention().maxAgeMillis())
+                .writeVarLong(segment.retention().maxSizeBytes())
+                .writeVarLong(segment.lastCommitTimeMillis())
+                .writeVarLong(segment.retentionVersion());
+        return new Row(Table.SEGMENTS.encodeKey(segment.segmentId()), value.toByteArray());
+    }
+
+    public SegmentRow decodeSegment(Row row) {
+        return decodeValue(
+                row,
+                value -> new SegmentRow(
+                        Table.decodeField(row.getKey(), 0),
+                        value.readString(),
+                        value.readLong(),
+                        STATES.get(value.readByte()),
+                        value.readVarLong(),
+                        value.readVarLong(),
+                        new RetentionPolicy(value.readVarLong(), value.readVarLong()),
+                        value.readVarLong(),
+                        value.readVarLong()));
+    }
+
+    static Row encodeWriter(WriterRow writer) {
+        ImmutableLongArray offsets = writer.recentOffsets();
+        BinaryWriter value = new BinaryWriter()
+                .writeVarLong(writer.generation())
+                .writeLong(writer.openToken())
+                .writeVarLong(writer.lastSequence())
+                .writeVarLong(writer.lastActiveTimeMillis())
+                .writeVarLong(writer.lastAppendEndOffset())
+                .writeVarInt(offsets.length());
+        for (int index = 0; index < offsets.length(); index++) {
+            value.writeVarLong(offsets.get(index) - (index == 0 ? 0 : offsets.get(index - 1)));
+        }
+        if (!writer.recentFingerprints().isEmpty()) {
+            TaggedFields.writeField(
+                    value,
+                    WRITER_FINGERPRINTS_TAG,
+                    field -> writer.recentFingerprints().forEach(field::writeVarLong));
+        }
+        return new Row(encodeWriterKey(writer.getKey()), value.toByteArray());
+    }
+
+    public WriterRow decodeWriter(Row row) {
+        byte[] key = row.getKey();
+        return decodeValue(
+                row,
+                value -> new WriterRow(
+                        Table.decodeField(key, 0),
+                        new UUID(Table.decodeField(key, 1), Table.decodeField(key, 2)),
+                        value.readVarLong(),
+                        value.readLong(),
+                        value.readVarLong(),
+                        value.readVarLong(),
+                        value.readVarLong(),
+                        readRecentOffsets(value),
+                        TaggedFields.readFrom(value, WRITER_FINGERPRINTS_TAG)
+                                .readField(WRITER_FINGERPRINTS_TAG, RowCodec::readFingerprints)
+                                .orElse(ImmutableLongArray.of())));
+    }
+
+    private static ImmutableLongArray readFingerprints(BinaryReader field) {
+        ImmutableLongArray.Builder fingerprints = ImmutableLongArray.builder();
+        while (field.hasRemaining()) {
+            fingerprints.add(field.readVarLong());
+        }
+        return fingerprints.build();
+    }
+
+    private static ImmutableLongArray readRecentOffsets(BinaryReader value) {
+        ImmutableLongArray.Builder offsets = ImmutableLongArray.builder();
+        long offset = 0;
+        for (int remaining = value.readVarInt(); remaining > 0; remaining--) {
+            offset += value.readVarLong();
+            offsets.add(offset);
+        }
+        return offsets.build();
+    }
+
+    public static Row encodeExtent(ExtentRow extent) {
+        BinaryWriter value = new BinaryWriter().writeVarInt(extent.length());
+        extent.chunk().writeTo(value);
+        List<TimeIndex.Sample> samples = extent.timeIndex().samples();
+        TimeIndex.Sample last = samples.getLast();
+        value.writeVarInt(extent.position())
+                .writeList(
+                        samples.subList(0, samples.size() - 1),
+                        (sample, writer) -> writer.writeVarLong(last.endOffset() - sample.endOffset())
+                                .writeVarLong(last.timeMillis() - sample.timeMillis()));
+        return new Row(encodeExtentKey(extent), value.toByteArray());
+    }
+
+    public ExtentRow decodeExtent(Row row) {
+        return decodeValue(row, value -> {
+            long endOffset = Table.decodeField(row.getKey(), 1);
+            long timeMillis = Table.decodeField(row.getKey(), 2);
+            int length = value.readVarInt();
+            ChunkKey chunk = ChunkKey.readFrom(value, containerId);
+            int position = value.readVarInt();
+            List<TimeIndex.Sample> samples = new ArrayList<>(value.readList(reader ->
+                    new TimeIndex.Sample(endOffset - reader.readVarLong(), timeMillis - reader.readVarLong())));
+            samples.add(new TimeIndex.Sample(endOffset, timeMillis));
+            var extent = new ExtentRow(
+                    Table.decodeField(row.getKey(), 0),
+                    endOffset - length,
+                    length,
+                    chunk,
+                    position,
+                    new TimeIndex(samples));
+            // The location validates the position and the key.
+            return extent.isDamaged() ? extent : ExtentRow.of(extent.getLocation(), extent.timeIndex());
+        });
+    }
+
+    static byte[] encodeDamagedExtentKey(ExtentRow extent) {
+        var chunk = (LogKey) extent.chunk();
+        return Table.DAMAGED_EXTENTS.encodeKey(chunk.epoch(), chunk.offset(), extent.segmentId(), extent.startOffset());
+    }
+
+    DamagedExtentRow decodeDamagedExtent(Row row) {
+        byte[] key = row.getKey();
+        return decodeValue(
+                row,
+                value -> new DamagedExtentRow(
+                        new LogKey(containerId, Table.decodeField(key, 0), Table.decodeField(key, 1)),
+                        Table.decodeField(key, 2),
+                        Table.decodeField(key, 3),
+                        value.readVarInt()));
+    }
+
+    static Row encodePack(PackRow pack) {
+        BinaryWriter value = new BinaryWriter()
+                .writeVarInt(pack.sizeBytes())
+                .writeVarLong(pack.createTimeMillis())
+                .writeList(
+                        pack.liveExtents(),
+                        (extent, writer) -> writer.writeVarLong(extent.segmentId())
+                                .writeVarLong(extent.startOffset())
+                                .writeVarInt(extent.length()));
+        return new Row(encodePackKey(pack.key()), value.toByteArray());
+    }
+
+    public PackRow decodePack(Row row) {
+        return decodeValue(
+                row,
+                value -> new PackRow(
+                        decodePackKey(row.getKey()),
+                        value.readVarInt(),
+                        value.readVarLong(),
+                        value.readList(reader -> new PackRow.LiveExtent(
+                                reader.readVarLong(), reader.readVarLong(), reader.readVarInt()))));
+    }
+
+    static Row encodeGarbage(GarbageRow garbage) {
+        var value = new BinaryWriter();
+        garbage.key().writeTo(value);
+        value.writeVarLong(garbage.sizeBytes()).writeVarLong(garbage.markTimeMillis());
+        return new Row(Table.GARBAGE.encodeKey(garbage.sequence()), value.toByteArray());
+    }
+
+    public GarbageRow decodeGarbage(Row row) {
+        return decodeValue(
+                row,
+                value -> new GarbageRow(
+                        Table.decodeField(row.getKey(), 0),
+                        ChunkKey.readFrom(value, containerId),
+                        value.readVarLong(),
+                        value.readVarLong()));
+    }
+
+    static Row encodeProgress(SegmentProgressRow progress) {
+        BinaryWriter value = new BinaryWriter().writeVarLong(progress.markedOffset());
+        return new Row(Table.SEGMENT_PROGRESS.encodeKey(progress.segmentId()), value.toByteArray());
+    }
+
+    public SegmentProgressRow decodeProgress(Row row) {
+        return decodeValue(
+                row, value -> new SegmentProgressRow(Table.decodeField(row.getKey(), 0), value.readVarLong()));
+    }
+
+    public QuarantineRow decodeQuarantine(Row row) {
+        return decodeValue(row, value -> QuarantineRow.readFrom(value, containerId));
+    }
+
+    private <T> T decodeValue(Row row, Function<BinaryReader, T> decoder) {
+        var reader = new BinaryReader(sourceName, row.getValue());
+        try {
+            T decoded = decoder.apply(reader);
+            reader.expectEnd();
+            return decoded;
+        } catch (IllegalArgumentException | IndexOutOfBoundsException invalidField) {
+            throw reader.newCorruption(
+                    "row " + HexFormat.of().formatHex(row.getKey()) + " is invalid: " + invalidField);
+        }
+    }
+}

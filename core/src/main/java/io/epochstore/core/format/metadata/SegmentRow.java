@@ -1,0 +1,66 @@
+package io.epochstore.core.format.metadata;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.api.RetentionPolicy;
+
+/**
+ * A segment as of a checkpoint. Extents cover every offset from {@code startOffset} to {@code length}, unless it is deleted.
+ *
+ * @param creationToken identifies the request that created the segment, so that a retry is recognized
+ * @param startOffset the first retained offset
+ * @param length the offset of the next append
+ * @param lastCommitTimeMillis the commit time of the last append, or 0; no later append may have a lower one
+ * @param retentionVersion increases by one whenever {@code retention} is set
+ */
+public record SegmentRow(
+        long segmentId,
+        String name,
+        long creationToken,
+        State state,
+        long startOffset,
+        long length,
+        RetentionPolicy retention,
+        long lastCommitTimeMillis,
+        long retentionVersion) {
+    public static final long FIRST_RETENTION_VERSION = 1;
+
+    /** The life cycle of a segment. */
+    public enum State {
+        OPEN,
+        SEALED,
+        /** The name is free again. The row remains until the segment's extents and writers are removed. */
+        DELETED
+    }
+
+    public SegmentRow {
+        checkArgument(
+                startOffset >= 0 && startOffset <= length, "startOffset %s is outside 0..%s", startOffset, length);
+    }
+
+    /** Creates the row of a segment that still has the retention policy of its creation. */
+    public SegmentRow(
+            long segmentId,
+            String name,
+            long creationToken,
+            State state,
+            long startOffset,
+            long length,
+            RetentionPolicy retention,
+            long lastCommitTimeMillis) {
+        this(
+                segmentId,
+                name,
+                creationToken,
+                state,
+                startOffset,
+                length,
+                retention,
+                lastCommitTimeMillis,
+                FIRST_RETENTION_VERSION);
+    }
+
+    public boolean isDeleted() {
+        return state == State.DELETED;
+    }
+}

@@ -1,0 +1,69 @@
+package io.epochstore.core.format.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import io.epochstore.core.format.layout.IncompatibleStoreException;
+import io.epochstore.core.format.table.KeyBound;
+import io.epochstore.core.format.table.UserTextRange;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The tables that share the tree, and their key encoding. The prefixes are part of the stored format. */
+public enum Table {
+    // Frequently rewritten tables are adjacent, so that merging them rewrites few chunks of extents.
+    COUNTERS(1),
+    AUDIT_STATE(2),
+    SEGMENT_NAMES(UserTextRange.PREFIX),
+    SEGMENTS(4),
+    SEGMENT_PROGRESS(5),
+    PENDING_MARKS(6),
+    WRITERS(7),
+    PACKS(8),
+    GARBAGE(9),
+    EXTENTS(10),
+    /** An index of the extents that reference a log chunk, by that chunk. */
+    DAMAGED_EXTENTS(11),
+    QUARANTINE(12);
+
+    private static final List<Table> ALL = List.of(values());
+
+    private final byte prefix;
+
+    Table(int prefix) {
+        this.prefix = (byte) prefix;
+    }
+
+    /** Returns the table of the row key {@code key}. */
+    public static Table ofKey(byte[] key) {
+        for (Table table : ALL) {
+            if (table.prefix == key[0]) {
+                return table;
+            }
+        }
+        throw new IncompatibleStoreException("a row has the unknown table prefix " + key[0]);
+    }
+
+    /** Returns the key, or key prefix, with the given big-endian {@code fields}. */
+    public byte[] encodeKey(long... fields) {
+        byte[] key = new byte[1 + fields.length * Long.BYTES];
+        ByteBuffer buffer = ByteBuffer.wrap(key).put(prefix);
+        for (long field : fields) {
+            buffer.putLong(field);
+        }
+        return key;
+    }
+
+    public byte[] encodeKey(String text) {
+        return Bytes.concat(encodeKey(), text.getBytes(UTF_8));
+    }
+
+    /** Returns the position after all keys of this table that start with {@code fields}. */
+    KeyBound getEnd(long... fields) {
+        return KeyBound.afterPrefix(encodeKey(fields));
+    }
+
+    public static long decodeField(byte[] key, int fieldIndex) {
+        return ByteBuffer.wrap(key).getLong(1 + fieldIndex * Long.BYTES);
+    }
+}

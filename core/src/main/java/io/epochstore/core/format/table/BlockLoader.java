@@ -1,0 +1,134 @@
+package io.epochstore.core.format.table;
+
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.runtime.Scheduler;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Loads the indexes and blocks of one container through the cache. Thread-safe.
+ *
+ * <p>No load method blocks: a cache hit returns a completed future, and a miss starts a task. Loads are shared within
+ * one owner only, so that stopping an owner cannot fail a read of its successor on the same node.
+ */
+final class BlockLoader {
+    /** A chunk of up to this many blocks is read whole: the transfer costs less than a second round trip. */
+    private static final int SMALL_CHUNK_BLOCKS = 8;
+
+    private final ContainerStore store;
+    private final Scheduler scheduler;
+    private final BlockCache cache;
+    private final long smallChunkBytes;
+    private final SingleFlight<TableKey, BlockIndex> indexLoads;
+    private final SingleFlight<BlockCache.BlockId, List<Block>> blockLoads;
+
+    /** Consecutive blocks of the chunk that {@code index} describes; never empty. */
+    record Window(BlockIndex index, int firstNumber, List<Block> blocks) {
+        int getEndNumber() {
+            return firstNumber + blocks.size();
+        }
+    }
+
+    /** Whether blocks that were read from the store enter the cache. */
+    enum CacheMode {
+        FILL,
+        NO_FILL
+    }
+
+    BlockLoader(ContainerStore store, Scheduler scheduler, BlockCache cache, TableSettings settings) {
+        this.store = store;
+        this.scheduler = scheduler;
+        this.cache = cache;
+        smallChunkBytes = (long) SMALL_CHUNK_BLOCKS * settings.blockSizeBytes();
+        indexLoads = new SingleFlight<>(scheduler, "table-index-load");
+        blockLoads = new SingleFlight<>(scheduler, "table-block-load");
+    }
+
+    /** Loads the block of {@code chunk} that holds the first key after {@code start}. */
+    CompletableFuture<Window> loadBlockAt(TableChunkDescriptor chunk, KeyBound start, CacheMode mode) {
+        return loadIndex(chunk).thenCompose(index -> loadWindow(chunk, index, index.findBlock(start), 1, mode));
+    }
+
+    /** Loads between 1 and {@code maxBlockCount} blocks from {@code firstNumber}, with at most one GET. */
+    CompletableFuture<Window> loadWindow(
+            TableChunkDescriptor chunk, BlockIndex index, int firstNumber, int maxBlockCount, CacheMode mode) {
+        var id = new BlockCache.BlockId(chunk.key(), firstNumber);
+        Block cached = cache.getBlock(id);
+        if (cached != null) {
+            return CompletableFuture.completedFuture(new Window(index, firstNumber, List.of(cached)));
+        }
+        return blockLoads
+                .load(id, () -> readBlocks(chunk, index, firstNumber, maxBlockCount, mode))
+                .thenApply(blocks -> new Window(index, firstNumber, blocks));
+    }
+
+    CompletableFuture<BlockIndex> loadIndex(TableChunkDescriptor chunk) {
+        BlockIndex cached = cache.getIndex(chunk.key());
+        return cached != null
+                ? CompletableFuture.completedFuture(cached)
+                : indexLoads.load(chunk.key(), () -> readIndex(chunk));
+    }
+
+    private List<Block> readBlocks(
+            TableChunkDescriptor chunk, BlockIndex index, int firstNumber, int blockCount, CacheMode mode) {
+        int startOffset = index.getEntry(firstNumber).offset();
+        int endOffset = index.getEntry(firstNumber + blockCount - 1).getEndOffset();
+        List<Block> blocks =
+                readRange(chunk, startOffset, endOffset, bytes -> index.extractBlocks(firstNumber, blockCount, bytes));
+        if (mode == CacheMode.FILL) {
+            cache.putBlocks(chunk.key(), firstNumber, blocks);
+        }
+        return blocks;
+    }
+
+    private BlockIndex readIndex(TableChunkDescriptor chunk) {
+        boolean readWhole = chunk.sizeBytes() <= smallChunkBytes;
+        int startOffset = readWhole ? 0 : chunk.sizeBytes() - chunk.indexSizeBytes();
+        return readRange(chunk, startOffset, chunk.sizeBytes(), bytes -> cacheIndex(chunk, bytes, readWhole));
+    }
+
+    private BlockIndex cacheIndex(TableChunkDescriptor chunk, byte[] bytes, boolean readWhole) {
+        byte[] footer = Arrays.copyOfRange(bytes, bytes.length - chunk.indexSizeBytes(), bytes.length);
+        BlockIndex index = BlockIndex.decode(chunk, Envelope.decode(store.clusterId(), chunk.key(), footer));
+        if (readWhole) {
+            cache.putBlocks(chunk.key(), 0, index.extractBlocks(0, index.getBlockCount(), bytes));
+        }
+        cache.putIndex(chunk.key(), index);
+        return index;
+    }
+
+    /** Only the caller can tell a collected chunk from a lost one, so an absent chunk is not read again here. */
+    private <T> T readRange(TableChunkDescriptor chunk, int startOffset, int endOffset, Function<byte[], T> decode) {
+        int length = endOffset - startOffset;
+        return store.rereadOnFailure(() -> readWithinBudget(chunk.key(), startOffset, length)
+                        .map(bytes -> decode.apply(checkLength(chunk, startOffset, length, bytes))))
+                .orElseThrow(() ->
+                        CorruptObjectException.forMissingObject(chunk.key(), "the journal lists this table chunk"));
+    }
+
+    private static byte[] checkLength(TableChunkDescriptor chunk, int startOffset, int length, byte[] bytes) {
+        if (bytes.length != length) {
+            throw new CorruptObjectException(
+                    chunk.key(),
+                    "expected %d bytes at offset %d, found %d".formatted(length, startOffset, bytes.length));
+        }
+        return bytes;
+    }
+
+    private Optional<byte[]> readWithinBudget(TableKey key, int startOffset, int length) {
+        cache.getLoadBudget().acquireBlocking(length, scheduler);
+        try {
+            return store.objects().readBytes(key.format(), ByteRange.of(startOffset, length));
+        } finally {
+            cache.getLoadBudget().release(length);
+        }
+    }
+}

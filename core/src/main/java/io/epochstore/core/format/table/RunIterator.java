@@ -1,0 +1,105 @@
+package io.epochstore.core.format.table;
+
+import com.google.common.collect.AbstractIterator;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.table.BlockLoader.CacheMode;
+import io.epochstore.core.format.table.BlockLoader.Window;
+import io.epochstore.runtime.Scheduler;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iterates over the rows and tombstones of one run in a key range. Blocks; not thread-safe.
+ *
+ * <p>The constructor starts the first load without blocking, so the runs of a scan are probed in parallel. Each further
+ * GET is four times as large as the previous one: a short scan reads one block, and a long scan makes few requests.
+ */
+final class RunIterator extends AbstractIterator<Row> {
+    /** The read-ahead of all runs of one scan or merge together. */
+    static final int TOTAL_READ_AHEAD_BLOCKS = 256;
+
+    private static final int READ_AHEAD_GROWTH = 4;
+
+    private final BlockLoader loader;
+    private final Scheduler scheduler;
+    private final List<TableChunkDescriptor> chunks;
+    private final KeyBound start;
+    private final KeyBound end;
+    private final CacheMode cacheMode;
+    private final int maxReadAheadBlocks;
+    private int chunkIndex;
+    private int readAheadBlocks = 1;
+    private @Nullable CompletableFuture<Window> nextChunkLoad;
+    private @Nullable Window window;
+    private Iterator<Block> blocks = Collections.emptyIterator();
+    private Iterator<Row> rows = Collections.emptyIterator();
+
+    /** Opens one of {@code runCount} runs that are read together. */
+    RunIterator(
+            BlockLoader loader,
+            Scheduler scheduler,
+            SortedRun run,
+            KeyBound start,
+            KeyBound end,
+            CacheMode cacheMode,
+            int runCount) {
+        this.loader = loader;
+        this.scheduler = scheduler;
+        this.chunks = run.findChunks(start, end);
+        this.start = start;
+        this.end = end;
+        this.cacheMode = cacheMode;
+        maxReadAheadBlocks = Math.ceilDiv(TOTAL_READ_AHEAD_BLOCKS, Math.max(2, runCount));
+        chunkIndex = -1;
+        prefetchNextChunk();
+    }
+
+    @Override
+    protected @Nullable Row computeNext() {
+        while (!rows.hasNext()) {
+            if (!blocks.hasNext()) {
+                window = readNextWindow();
+                if (window == null) {
+                    return endOfData();
+                }
+                blocks = window.blocks().iterator();
+            }
+            rows = blocks.next().seek(start);
+        }
+        Row row = rows.next();
+        return end.isAfter(row.getKey()) ? row : endOfData();
+    }
+
+    private @Nullable Window readNextWindow() {
+        if (window != null) {
+            int firstNumber = window.getEndNumber();
+            BlockIndex index = window.index();
+            int remainingBlocks = index.findBlock(end) + 1 - firstNumber;
+            readAheadBlocks = Math.min(readAheadBlocks * READ_AHEAD_GROWTH, maxReadAheadBlocks);
+            if (remainingBlocks <= readAheadBlocks) {
+                prefetchNextChunk();
+            }
+            if (remainingBlocks > 0) {
+                int blockCount = Math.min(readAheadBlocks, remainingBlocks);
+                return scheduler.await(
+                        loader.loadWindow(chunks.get(chunkIndex), index, firstNumber, blockCount, cacheMode));
+            }
+        }
+        if (nextChunkLoad == null) {
+            return null;
+        }
+        Window first = scheduler.await(nextChunkLoad);
+        nextChunkLoad = null;
+        chunkIndex++;
+        return first;
+    }
+
+    private void prefetchNextChunk() {
+        if (nextChunkLoad == null && chunkIndex + 1 < chunks.size()) {
+            nextChunkLoad = loader.loadBlockAt(chunks.get(chunkIndex + 1), start, cacheMode);
+        }
+    }
+}

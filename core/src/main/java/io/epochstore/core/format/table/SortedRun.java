@@ -1,0 +1,60 @@
+package io.epochstore.core.format.table;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.runtime.BinarySearch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Chunks with disjoint key ranges, in key order: one level-0 chunk, or all chunks of a deeper level. */
+record SortedRun(List<TableChunkDescriptor> chunks) {
+    SortedRun {
+        chunks = chunks.stream()
+                .sorted(Comparator.comparing(TableChunkDescriptor::firstKey, Row.KEY_ORDER))
+                .toList();
+        for (int index = 1; index < chunks.size(); index++) {
+            TableChunkDescriptor previous = chunks.get(index - 1);
+            TableChunkDescriptor next = chunks.get(index);
+            checkArgument(
+                    Row.KEY_ORDER.compare(previous.lastKey(), next.firstKey()) < 0,
+                    "chunks %s and %s overlap",
+                    previous,
+                    next);
+        }
+    }
+
+    /** Groups {@code chunks}, which are in publication order, into runs from the newest to the oldest. */
+    static List<SortedRun> groupChunks(List<TableChunkDescriptor> chunks) {
+        List<SortedRun> runs = new ArrayList<>();
+        SortedMap<Integer, List<TableChunkDescriptor>> deeperLevels = new TreeMap<>();
+        for (TableChunkDescriptor chunk : chunks.reversed()) {
+            if (chunk.level() == 0) {
+                runs.add(new SortedRun(List.of(chunk)));
+            } else {
+                deeperLevels
+                        .computeIfAbsent(chunk.level(), _ -> new ArrayList<>())
+                        .add(chunk);
+            }
+        }
+        deeperLevels.values().forEach(level -> runs.add(new SortedRun(level)));
+        return List.copyOf(runs);
+    }
+
+    /** Returns the chunks whose key ranges intersect the range from {@code start} to {@code end}. */
+    List<TableChunkDescriptor> findChunks(KeyBound start, KeyBound end) {
+        int fromIndex = BinarySearch.findPartitionPoint(
+                chunks.size(), index -> start.isAfter(chunks.get(index).lastKey()));
+        int toIndex = BinarySearch.findPartitionPoint(
+                chunks.size(), index -> end.isAfter(chunks.get(index).firstKey()));
+        return chunks.subList(fromIndex, Math.max(fromIndex, toIndex));
+    }
+
+    /** Returns the chunks whose key ranges intersect the inclusive range from {@code firstKey} to {@code lastKey}. */
+    List<TableChunkDescriptor> findOverlappingChunks(byte[] firstKey, byte[] lastKey) {
+        return findChunks(KeyBound.before(firstKey), key -> Row.KEY_ORDER.compare(key, lastKey) <= 0);
+    }
+}

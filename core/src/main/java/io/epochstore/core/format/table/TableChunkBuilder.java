@@ -1,0 +1,90 @@
+package io.epochstore.core.format.table;
+
+import com.google.common.primitives.Bytes;
+import io.epochstore.core.format.layout.Checksums;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+
+/** Encodes rows, added in strictly increasing key order, as one table chunk. Not thread-safe. */
+final class TableChunkBuilder {
+    /** A complete chunk that is not yet in the store. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared, and the bytes are never modified.
+    record EncodedChunk(TableChunkDescriptor descriptor, BlockIndex index, byte[] bytes) {}
+
+    private final int blockSizeBytes;
+    private final List<byte[]> sections = new ArrayList<>();
+    private final List<BlockIndex.Entry> entries = new ArrayList<>();
+    private final byte[] firstKey;
+    private byte[] lastKey;
+    private BlockBuilder block;
+    private int blockOffset;
+
+    private TableChunkBuilder(int blockSizeBytes, Row firstRow) {
+        this.blockSizeBytes = blockSizeBytes;
+        firstKey = firstRow.getKey();
+        lastKey = firstKey;
+        block = new BlockBuilder(blockSizeBytes);
+        block.addRow(firstRow);
+    }
+
+    /** Returns a builder with the next of {@code rows}: at least one, and as many as reach {@code targetSizeBytes}. */
+    static TableChunkBuilder fillFrom(Iterator<Row> rows, int blockSizeBytes, int targetSizeBytes) {
+        var builder = new TableChunkBuilder(blockSizeBytes, rows.next());
+        while (!builder.isFull(targetSizeBytes) && rows.hasNext()) {
+            builder.addRow(rows.next());
+        }
+        return builder;
+    }
+
+    /** Returns the chunk. The builder is unusable afterwards. */
+    EncodedChunk build(UUID clusterId, TableKey key, int level) {
+        finishBlock();
+        var index = new BlockIndex(key, entries);
+        byte[] footer = Envelope.encode(clusterId, key, index.encode());
+        sections.add(footer);
+        byte[] bytes = Bytes.concat(sections.toArray(byte[][]::new));
+        return new EncodedChunk(
+                new TableChunkDescriptor(
+                        key,
+                        level,
+                        bytes.length,
+                        footer.length,
+                        UserTextRange.widenLowerBound(firstKey),
+                        UserTextRange.widenUpperBound(lastKey)),
+                index,
+                bytes);
+    }
+
+    private boolean isFull(int targetSizeBytes) {
+        return blockOffset + block.getSizeBytes() >= targetSizeBytes && !UserTextRange.contains(lastKey);
+    }
+
+    private void addRow(Row row) {
+        if (Row.KEY_ORDER.compare(lastKey, row.getKey()) >= 0) {
+            throw new IllegalArgumentException("key %s is not above the previous key %s"
+                    .formatted(
+                            HexFormat.of().formatHex(row.getKey()),
+                            HexFormat.of().formatHex(lastKey)));
+        }
+        if (block.getSizeBytes() >= blockSizeBytes) {
+            finishBlock();
+            block = new BlockBuilder(blockSizeBytes);
+        }
+        block.addRow(row);
+        lastKey = row.getKey();
+    }
+
+    private void finishBlock() {
+        byte[] bytes = block.build();
+        sections.add(bytes);
+        entries.add(new BlockIndex.Entry(
+                lastKey, blockOffset, bytes.length, Checksums.computeCrc32c(bytes, 0, bytes.length)));
+        blockOffset = Math.addExact(blockOffset, bytes.length);
+    }
+}

@@ -1,0 +1,194 @@
+package io.epochstore.core.format.table;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterators;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.table.BlockLoader.CacheMode;
+import io.epochstore.core.format.table.TableChunkBuilder.EncodedChunk;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Reads and writes the table chunks of one container. Thread-safe.
+ *
+ * <p>It does not know which chunks are live. The caller passes the journal's list, in publication order, records an
+ * intent for each key before a write, and publishes the returned descriptors. Writes block.
+ */
+public final class TableStore {
+    private static final int MAX_CONCURRENT_UPLOADS = 2;
+
+    private final ContainerStore store;
+    private final Scheduler scheduler;
+    private final BlockCache cache;
+    private final TableSettings settings;
+    private final BlockLoader loader;
+    private final MergePolicy mergePolicy;
+
+    public TableStore(ContainerStore store, Scheduler scheduler, BlockCache cache, TableSettings settings) {
+        this.store = store;
+        this.scheduler = scheduler;
+        this.cache = cache;
+        this.settings = settings;
+        loader = new BlockLoader(store, scheduler, cache, settings);
+        mergePolicy = new MergePolicy(settings);
+    }
+
+    /** Returns a view of {@code chunks}. Makes no request. */
+    public TableView openView(List<TableChunkDescriptor> chunks) {
+        return new TableView(loader, scheduler, SortedRun.groupChunks(chunks), new WriteBatch());
+    }
+
+    /** Writes the non-empty {@code batch} as the level-0 chunk {@code key}. */
+    public TableChunkDescriptor flush(WriteBatch batch, TableKey key) {
+        checkArgument(batch.getRowCount() > 0, "batch for %s is empty", key);
+        return uploadChunk(encodeChunk(batch.getRows().iterator(), Integer.MAX_VALUE, key, 0));
+    }
+
+    /** Returns the most urgent merge of {@code chunks}, or empty if every level is within its capacity. */
+    public Optional<MergePlan> planMerge(List<TableChunkDescriptor> chunks) {
+        return planMerge(chunks, _ -> false);
+    }
+
+    /** Returns the most urgent merge that has no damaged input. */
+    public Optional<MergePlan> planMerge(List<TableChunkDescriptor> chunks, Predicate<TableKey> isDamaged) {
+        return mergePolicy
+                .planMerges(chunks)
+                .filter(plan -> plan.getInputKeys().stream().noneMatch(isDamaged))
+                .findFirst();
+    }
+
+    /** Returns whether flushes must wait for a merge, to bound the journal's size and the cost of a lookup. */
+    public boolean isLevel0Full(List<TableChunkDescriptor> chunks) {
+        return mergePolicy.isLevel0Full(chunks);
+    }
+
+    /** Returns the heap that {@link #merge} needs: its read-ahead, the uploads, and two copies of the chunk being encoded. */
+    public long estimateMergeHeapBytes(MergePlan plan) {
+        long inputBytes = MergePolicy.sumSizeBytes(plan.inputs());
+        return Math.min(inputBytes, (long) RunIterator.TOTAL_READ_AHEAD_BLOCKS * settings.blockSizeBytes())
+                + Math.min(2 * inputBytes, (MAX_CONCURRENT_UPLOADS + 2L) * settings.chunkSizeBytes());
+    }
+
+    /**
+     * Executes {@code plan} and returns its outputs, which use a prefix of {@code outputKeys}, possibly an empty one.
+     * The caller abandons the intents of the other keys.
+     */
+    public List<TableChunkDescriptor> merge(MergePlan plan, List<TableKey> outputKeys) {
+        checkArgument(
+                outputKeys.size() == plan.maxOutputCount(),
+                "expected %s outputKeys, found %s",
+                plan.maxOutputCount(),
+                outputKeys.size());
+        List<Iterator<Row>> sources = new ArrayList<>();
+        List<SortedRun> runs = SortedRun.groupChunks(plan.inputs());
+        for (SortedRun run : runs) {
+            sources.add(new RunIterator(loader, scheduler, run, _ -> false, _ -> true, CacheMode.NO_FILL, runs.size()));
+        }
+        List<SortedRun> deeperRuns = SortedRun.groupChunks(plan.deeperChunks());
+        Iterator<Row> rows = Iterators.filter(
+                new MergingIterator(sources), row -> !row.isTombstone() || mayContain(deeperRuns, row.getKey()));
+        // Equal shares avoid a small last output, which would take a journal entry for few rows.
+        int targetSizeBytes = Math.toIntExact(Math.ceilDiv(MergePolicy.sumSizeBytes(plan.inputs()), outputKeys.size()));
+        return writeRun(rows, targetSizeBytes, outputKeys.iterator(), plan.outputLevel());
+    }
+
+    /**
+     * Writes {@code sortedRows} as the initial content of an empty tree, in the first level that has room for them.
+     *
+     * @param keys an unbounded supply of unused keys, one of which is taken for each chunk
+     */
+    public List<TableChunkDescriptor> bulkLoad(Iterator<Row> sortedRows, Supplier<TableKey> keys) {
+        var run =
+                new SortedRun(writeRun(sortedRows, settings.chunkSizeBytes(), new KeySupply(keys), Integer.MAX_VALUE));
+        long sizeBytes = MergePolicy.sumSizeBytes(run.chunks());
+        int level = IntStream.iterate(1, candidate -> candidate + 1)
+                .filter(candidate -> sizeBytes < settings.getLevelCapacityBytes(candidate))
+                .findFirst()
+                .orElseThrow();
+        return run.chunks().stream()
+                .map(chunk -> new TableChunkDescriptor(
+                        chunk.key(),
+                        level,
+                        chunk.sizeBytes(),
+                        chunk.indexSizeBytes(),
+                        chunk.firstKey(),
+                        chunk.lastKey()))
+                .toList();
+    }
+
+    /** Frees the cache entries of {@code chunks}, after a published merge has replaced them. */
+    public void evictChunks(List<TableKey> chunks) {
+        chunks.forEach(cache::evictChunk);
+    }
+
+    private static boolean mayContain(List<SortedRun> runs, byte[] key) {
+        return runs.stream()
+                .anyMatch(run -> !run.findOverlappingChunks(key, key).isEmpty());
+    }
+
+    /** Splits {@code rows} into chunks, and overlaps encoding with uploads. The last of {@code keys} takes all remaining rows. */
+    private List<TableChunkDescriptor> writeRun(
+            Iterator<Row> rows, int targetSizeBytes, Iterator<TableKey> keys, int level) {
+        List<CompletableFuture<TableChunkDescriptor>> uploads = new ArrayList<>();
+        while (rows.hasNext()) {
+            TableKey key = keys.next();
+            EncodedChunk chunk = encodeChunk(rows, keys.hasNext() ? targetSizeBytes : Integer.MAX_VALUE, key, level);
+            if (uploads.size() >= MAX_CONCURRENT_UPLOADS) {
+                scheduler.await(uploads.get(uploads.size() - MAX_CONCURRENT_UPLOADS));
+            }
+            uploads.add(scheduler.fork("table-upload", () -> uploadChunk(chunk)));
+        }
+        return uploads.stream().map(scheduler::await).toList();
+    }
+
+    private EncodedChunk encodeChunk(Iterator<Row> rows, int targetSizeBytes, TableKey key, int level) {
+        return TableChunkBuilder.fillFrom(rows, settings.blockSizeBytes(), targetSizeBytes)
+                .build(store.clusterId(), key, level);
+    }
+
+    private TableChunkDescriptor uploadChunk(EncodedChunk chunk) {
+        TableKey key = chunk.descriptor().key();
+        if (store.createObject(key, chunk.bytes()) == CreateResult.ALREADY_EXISTS) {
+            store.verifyExistingObject(key, ByteRange.all(), stored -> {
+                boolean matches = Arrays.equals(stored, chunk.bytes());
+                if (!matches) {
+                    TableChunkDecoder.decodeRows(store.clusterId(), key, stored);
+                }
+                return matches;
+            });
+        }
+        BlockIndex index = chunk.index();
+        cache.putIndex(key, index);
+        // The top two levels hold the recently changed rows, which are the most likely to be read.
+        if (chunk.descriptor().level() <= 1) {
+            cache.putBlocks(key, 0, index.extractBlocks(0, index.getBlockCount(), chunk.bytes()));
+        }
+        return chunk.descriptor();
+    }
+
+    /** An endless iterator that, unlike a stream's, takes no key in advance: taking a key may record an intent. */
+    private record KeySupply(Supplier<TableKey> keys) implements Iterator<TableKey> {
+        @Override
+        public boolean hasNext() {
+            return true;
+        }
+
+        @Override
+        public TableKey next() {
+            return keys.get();
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.epochstore.core.format.table;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.table.BlockLoader.CacheMode;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Reads one version of the tree. Immutable and thread-safe, unless it was made by {@link #withBatch}.
+ *
+ * <p>Methods and streams block, so only a task may use them. All runs are probed in parallel: a cold lookup takes two
+ * serial GETs, for an index and a block. A damaged chunk throws {@link CorruptObjectException}. So does a chunk that a
+ * later version has merged and collected; the exception then reports a missing object, and the caller retries on the
+ * newest version.
+ */
+public final class TableView {
+    /** Bounds the concurrent GETs per run, and the blocks held, of one batched lookup. */
+    private static final int MAX_CONCURRENT_LOOKUPS = 128;
+
+    private final BlockLoader loader;
+    private final Scheduler scheduler;
+    private final List<SortedRun> runs;
+    private final WriteBatch batch;
+
+    TableView(BlockLoader loader, Scheduler scheduler, List<SortedRun> runs, WriteBatch batch) {
+        this.loader = loader;
+        this.scheduler = scheduler;
+        this.runs = runs;
+        this.batch = batch;
+    }
+
+    /** Returns a view of the same chunks in which the current and future changes of {@code overlay} take precedence. */
+    public TableView withBatch(WriteBatch overlay) {
+        checkState(batch.getRowCount() == 0, "view already has a batch of %s rows", batch.getRowCount());
+        return new TableView(loader, scheduler, runs, overlay);
+    }
+
+    public Optional<Row> get(byte[] key) {
+        return finishLookup(startLookup(key, openCursors()));
+    }
+
+    /** Looks up {@code keys} in parallel, and returns the results in the same order. Ascending keys are fastest. */
+    public List<Optional<Row>> getAll(List<byte[]> keys) {
+        List<Optional<Row>> results = new ArrayList<>(keys.size());
+        forEach(keys, results::add);
+        return results;
+    }
+
+    /** Like {@link #getAll}, but passes each result to {@code action}, and retains only those of the running lookups. */
+    public void forEach(List<byte[]> keys, Consumer<Optional<Row>> action) {
+        Queue<List<CompletableFuture<Optional<Row>>>> lookups = new ArrayDeque<>();
+        List<RunCursor> cursors = openCursors();
+        for (byte[] key : keys) {
+            if (lookups.size() == MAX_CONCURRENT_LOOKUPS) {
+                action.accept(finishLookup(lookups.remove()));
+            }
+            lookups.add(startLookup(key, cursors));
+        }
+        lookups.forEach(lookup -> action.accept(finishLookup(lookup)));
+    }
+
+    /** Returns the rows from {@code firstKey} to {@code end} as a lazy stream, which needs no closing. */
+    public Stream<Row> scan(byte[] firstKey, KeyBound end) {
+        return scan(firstKey, _ -> false, end);
+    }
+
+    /** Like {@link #scan(byte[], KeyBound)}, but starts at the later of {@code firstKey} and {@code seekTarget}. */
+    public Stream<Row> scan(byte[] firstKey, KeyBound seekTarget, KeyBound end) {
+        KeyBound start = key -> Row.KEY_ORDER.compare(key, firstKey) < 0 || seekTarget.isAfter(key);
+        List<Iterator<Row>> sources = new ArrayList<>();
+        if (batch.getRowCount() > 0) {
+            sources.add(batch.streamFrom(firstKey)
+                    .takeWhile(row -> end.isAfter(row.getKey()))
+                    .filter(row -> !start.isAfter(row.getKey()))
+                    .iterator());
+        }
+        runs.forEach(
+                run -> sources.add(new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL, runs.size())));
+        return Streams.stream(new MergingIterator(sources)).filter(row -> !row.isTombstone());
+    }
+
+    private List<RunCursor> openCursors() {
+        return List.copyOf(Lists.transform(runs, run -> new RunCursor(loader, run)));
+    }
+
+    /** Starts a probe of each run, newest first, and stops at the first probe that finds the key in memory. */
+    private List<CompletableFuture<Optional<Row>>> startLookup(byte[] key, List<RunCursor> cursors) {
+        Optional<Row> change = batch.findRow(key);
+        if (change.isPresent()) {
+            return List.of(CompletableFuture.completedFuture(change));
+        }
+        List<CompletableFuture<Optional<Row>>> probes = new ArrayList<>();
+        for (RunCursor cursor : cursors) {
+            CompletableFuture<Optional<Row>> probe = cursor.findRow(key);
+            probes.add(probe);
+            if (probe.isDone() && Futures.getCompleted(probe).isPresent()) {
+                return probes;
+            }
+        }
+        return probes;
+    }
+
+    private Optional<Row> finishLookup(List<CompletableFuture<Optional<Row>>> probes) {
+        for (CompletableFuture<Optional<Row>> probe : probes) {
+            Optional<Row> result = scheduler.await(probe);
+            if (result.isPresent()) {
+                return result.filter(row -> !row.isTombstone());
+            }
+        }
+        return Optional.empty();
+    }
+}

@@ -1,5 +1,0 @@
-/** What all stored objects share: keys, the checksummed envelope, binary encoding, limits and the cluster record. */
-@NullMarked
-package io.epochstore.core.layout;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The write-ahead log, which commits user operations: its chunk format, pipelined writer and verifying reader. */
-@NullMarked
-package io.epochstore.core.log;
-
-import org.jspecify.annotations.NullMarked;

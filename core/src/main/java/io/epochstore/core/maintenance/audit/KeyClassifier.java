@@ -1,0 +1,125 @@
+package io.epochstore.core.maintenance.audit;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.recovery.EpochRecord;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Classifies listed keys against one journal version with exactly its tables. Thread-safe.
+ *
+ * <p>The version must be taken <em>after</em> the listing. A chunk's intent is durable before the chunk exists, so only
+ * such a version is sure to know every listed chunk that is or will be referenced.
+ */
+public final class KeyClassifier {
+    private static final int MAX_CACHED_EPOCHS = 1024;
+
+    private final ContainerStore store;
+    private final JournalState journal;
+    private final MetadataView rows;
+    private final Cache<Long, Predicate<SystemChunkKey>> sealsByEpoch = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_CACHED_EPOCHS)
+            .build();
+
+    public KeyClassifier(ContainerStore store, JournalState journal, MetadataView rows) {
+        this.store = store;
+        this.journal = journal;
+        this.rows = rows;
+    }
+
+    /** Returns the status of the object {@code keyText}. Blocks. */
+    public KeyStatus classifyKey(String keyText) {
+        return ChunkKey.parse(keyText)
+                .filter(key -> key.containerId() == store.containerId() && key.epoch() >= Format.FIRST_EPOCH)
+                .map(this::classifyKey)
+                .orElse(KeyStatus.UNKNOWN);
+    }
+
+    /** A mark hides no reference, so that a check can find a chunk that has both. */
+    private KeyStatus classifyKey(ChunkKey key) {
+        KeyStatus status = classifyIgnoringMarks(key);
+        if (status != KeyStatus.UNREFERENCED) {
+            return status;
+        }
+        if (journal.isMarked(key)) {
+            return KeyStatus.MARKED;
+        }
+        return rows.isQuarantined(key) ? KeyStatus.QUARANTINED : KeyStatus.UNREFERENCED;
+    }
+
+    private KeyStatus classifyIgnoringMarks(ChunkKey key) {
+        if (key.epoch() > journal.epoch()) {
+            return KeyStatus.NEWER_EPOCH;
+        }
+        if (journal.intents().contains(key)) {
+            return KeyStatus.INTENDED;
+        }
+
+        // This owner may be fenced without knowing it, so a slot that it has not written may hold a permanent seal.
+        return switch (key) {
+            case EpochKey _ -> KeyStatus.PERMANENT;
+            case JournalKey slot -> slot.epoch() == journal.epoch() ? KeyStatus.LIVE : classifyDeadSlot(slot);
+            case LogKey slot ->
+                journal.isLiveLog(slot) || rows.isReferenced(slot) ? KeyStatus.LIVE : classifyDeadSlot(slot);
+            case TableKey table ->
+                classifyReference(
+                        journal.tables().stream().anyMatch(live -> live.key().equals(table)));
+            case PackKey pack -> classifyReference(rows.getPack(pack).isPresent());
+            case SegmentChunkKey chunk -> classifyReference(rows.isReferenced(chunk));
+        };
+    }
+
+    private static KeyStatus classifyReference(boolean referenced) {
+        return referenced ? KeyStatus.LIVE : KeyStatus.UNREFERENCED;
+    }
+
+    private KeyStatus classifyDeadSlot(SystemChunkKey slot) {
+        boolean permanent =
+                slot.epoch() < journal.epoch() && getSealMatcher(slot.epoch()).test(slot);
+        return permanent ? KeyStatus.PERMANENT : KeyStatus.UNREFERENCED;
+    }
+
+    /** Does not use a cache loader, which would block while it holds a lock. */
+    private Predicate<SystemChunkKey> getSealMatcher(long epoch) {
+        Predicate<SystemChunkKey> matcher = sealsByEpoch.getIfPresent(epoch);
+        if (matcher == null) {
+            matcher = loadSealMatcher(epoch);
+            sealsByEpoch.put(epoch, matcher);
+        }
+        return matcher;
+    }
+
+    /** Without the successor's record any slot may be a permanent seal, until a repair has quarantined those that are. */
+    private Predicate<SystemChunkKey> loadSealMatcher(long epoch) {
+        Optional<EpochRecord> successor = readSuccessorRecord(store, epoch);
+        if (successor.isPresent()) {
+            return successor.get().getPermanentSeals()::contains;
+        }
+        boolean repaired = rows.isQuarantined(new EpochKey(store.containerId(), epoch + 1));
+        return _ -> !repaired;
+    }
+
+    /** Reads the record of the epoch after {@code fencedEpoch}, or returns empty if it is damaged. Blocks. */
+    static Optional<EpochRecord> readSuccessorRecord(ContainerStore store, long fencedEpoch) {
+        try {
+            return EpochRecord.read(store, fencedEpoch + 1);
+        } catch (CorruptObjectException reportedByFsck) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package io.epochstore.core.maintenance.audit;
+
+import com.google.common.base.CharMatcher;
+import io.epochstore.core.format.journal.GarbageRange;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.maintenance.job.MaintenanceContext;
+import io.epochstore.core.write.checkpoint.Urgency;
+import io.epochstore.objectstore.ListPage;
+import io.epochstore.runtime.Parallel;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds stored chunks that nothing references, and marks them. Thread-safe; its methods block. */
+final class OrphanScanner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OrphanScanner.class);
+    private static final List<String> SYSTEM_SEGMENT_PREFIXES = List.of("log/", "journal/", "pack/", "table/");
+
+    /** A chunk whose mark lies deeper in the garbage queue is marked twice, which costs one redundant deletion. */
+    private static final int MAX_SCANNED_MARKS = 16_384;
+
+    private final MaintenanceContext context;
+    private final ContainerStore store;
+
+    OrphanScanner(MaintenanceContext context) {
+        this.context = context;
+        this.store = context.store();
+    }
+
+    /**
+     * Marks what the owner of the fenced {@code epoch} has written late, at a cost that does not depend on its user data.
+     *
+     * <p>Only the system segments are listed. A fenced owner can start the PUT of a segment chunk only if its intent was
+     * pending at the takeover, and the next epoch's record names those, so they are probed by key.
+     */
+    void auditFencedEpoch(long epoch) {
+        auditSystemSegments(epoch);
+        List<String> intendedKeys = KeyClassifier.readSuccessorRecord(store, epoch).stream()
+                .flatMap(successor -> successor.snapshot().garbage().stream())
+                .map(GarbageRange::firstKey)
+                .filter(key -> key instanceof SegmentChunkKey && key.epoch() == epoch)
+                .map(ChunkKey::format)
+                .toList();
+        List<Optional<String>> storedKeys = context.lookUpInParallel(
+                "audit-probe", intendedKeys, key -> Optional.of(key).filter(store.objects()::exists));
+        markOrphans(storedKeys.stream().flatMap(Optional::stream).toList());
+    }
+
+    /** Audits the log, journal, packs and tables that {@code epoch} wrote. */
+    void auditSystemSegments(long epoch) {
+        String epochPrefix = ChunkKey.formatEpochPrefix(store.containerId(), epoch);
+        Parallel.forEach(
+                context.getScheduler(),
+                "audit-list",
+                SYSTEM_SEGMENT_PREFIXES.size(),
+                SYSTEM_SEGMENT_PREFIXES,
+                prefix -> auditPrefix(epochPrefix + prefix));
+    }
+
+    void auditPrefix(String prefix) {
+        String cursor = null;
+        do {
+            cursor = auditPage(prefix, cursor);
+        } while (cursor != null);
+    }
+
+    /** Audits the page at {@code cursor}, and returns the cursor of the next page or null. */
+    @Nullable
+    String auditPage(String prefix, @Nullable String cursor) {
+        ListPage page = store.objects().list(prefix, cursor);
+        markOrphans(page.objects().stream().map(ListPage.Entry::key).toList());
+        return page.nextCursor();
+    }
+
+    /** Each of {@code storedKeys} must have been seen in the store before this call: see {@link KeyClassifier}. */
+    private void markOrphans(List<String> storedKeys) {
+        List<KeyStatus> statuses = context.host().readDurable(version -> {
+            var classifier = new KeyClassifier(store, version.journal(), version.metadata());
+            return context.lookUpInParallel("audit-classify", storedKeys, classifier::classifyKey);
+        });
+        List<String> unknownKeys = selectKeys(storedKeys, statuses, KeyStatus.UNKNOWN);
+        if (!unknownKeys.isEmpty()) {
+            LOGGER.warn(
+                    "Container {}: the audit leaves {} unknown keys in the store, first {}",
+                    store.containerId(),
+                    unknownKeys.size(),
+                    CharMatcher.javaIsoControl().replaceFrom(unknownKeys.getFirst(), '?'));
+        }
+        List<ChunkKey> unreferenced = selectKeys(storedKeys, statuses, KeyStatus.UNREFERENCED).stream()
+                .map(key -> ChunkKey.parse(key).orElseThrow())
+                .toList();
+        List<ChunkKey> orphans = context.host().readDurable(version -> omitMarked(version.metadata(), unreferenced));
+        if (!orphans.isEmpty()) {
+            LOGGER.info(
+                    "Container {}: the audit marks {} unreferenced chunks, first {}",
+                    store.containerId(),
+                    orphans.size(),
+                    orphans.getFirst());
+            long timeMillis = context.getTimeMillis();
+            context.getScheduler()
+                    .await(context.submitTransaction(
+                            Urgency.IMMEDIATE,
+                            transaction -> orphans.forEach(
+                                    key -> transaction.rows().addGarbage(key, /* sizeBytes= */ 0, timeMillis))));
+        }
+    }
+
+    /** Marking a backlog again at every audit would make it grow while the collector is behind. */
+    private static List<ChunkKey> omitMarked(MetadataView rows, List<ChunkKey> keys) {
+        if (keys.isEmpty()) {
+            return keys;
+        }
+        Set<ChunkKey> unmarked = new LinkedHashSet<>(keys);
+        rows.scanGarbage().limit(MAX_SCANNED_MARKS).forEach(row -> unmarked.remove(row.key()));
+        return List.copyOf(unmarked);
+    }
+
+    private static List<String> selectKeys(List<String> keys, List<KeyStatus> statuses, KeyStatus status) {
+        return IntStream.range(0, keys.size())
+                .filter(index -> statuses.get(index) == status)
+                .mapToObj(keys::get)
+                .toList();
+    }
+}

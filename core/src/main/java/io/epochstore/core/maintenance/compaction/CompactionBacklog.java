@@ -1,0 +1,9 @@
+package io.epochstore.core.maintenance.compaction;
+
+/**
+ * The packs at compaction's latest scan.
+ *
+ * @param packedBytes the total length of their live extents
+ * @param oldestCreateTimeMillis the creation time of the oldest one; undefined if {@code packCount} is 0
+ */
+public record CompactionBacklog(long packCount, long packedBytes, long oldestCreateTimeMillis) {}

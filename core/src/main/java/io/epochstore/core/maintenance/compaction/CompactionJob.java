@@ -1,0 +1,50 @@
+package io.epochstore.core.maintenance.compaction;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.MetadataView;
+import java.util.List;
+
+/** The consecutive extents of one segment that become one segment chunk. */
+record CompactionJob(List<ExtentRow> inputs) {
+    /** Bounds the requests and rows of one job, and so its duration. */
+    static final int MAX_INPUTS = 1024;
+
+    CompactionJob {
+        checkArgument(!inputs.isEmpty() && inputs.size() <= MAX_INPUTS, "invalid input count %s", inputs.size());
+        for (int index = 1; index < inputs.size(); index++) {
+            ExtentRow previous = inputs.get(index - 1);
+            ExtentRow next = inputs.get(index);
+            checkArgument(
+                    next.segmentId() == previous.segmentId() && next.startOffset() == previous.getEndOffset(),
+                    "input %s does not continue %s",
+                    next,
+                    previous);
+        }
+        inputs = List.copyOf(inputs);
+    }
+
+    long getSegmentId() {
+        return inputs.getFirst().segmentId();
+    }
+
+    long getStartOffset() {
+        return inputs.getFirst().startOffset();
+    }
+
+    int getLength() {
+        return Math.toIntExact(inputs.getLast().getEndOffset() - getStartOffset());
+    }
+
+    /** Returns whether the segment still exists in {@code rows} and every input row is unchanged. Blocks. */
+    boolean isCurrent(MetadataView rows) {
+        return rows.getSegment(getSegmentId())
+                        .filter(segment -> !segment.isDeleted())
+                        .isPresent()
+                && rows.scanExtents(getSegmentId(), getStartOffset())
+                        .limit(inputs.size())
+                        .toList()
+                        .equals(inputs);
+    }
+}

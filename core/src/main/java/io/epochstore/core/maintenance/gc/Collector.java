@@ -1,0 +1,195 @@
+package io.epochstore.core.maintenance.gc;
+
+import io.epochstore.core.format.journal.GarbageRange;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.metadata.Counter;
+import io.epochstore.core.maintenance.job.MaintenanceContext;
+import io.epochstore.core.maintenance.job.MaintenanceLoop;
+import io.epochstore.core.write.checkpoint.DurableVersion;
+import io.epochstore.core.write.checkpoint.Urgency;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Backoff;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes durably marked chunks, and then removes their marks. No other code deletes a chunk. Thread-safe.
+ *
+ * <p>A mark is collected only once another journal record follows the one that made it. A successor cannot detect the
+ * loss of the last record, and then references the chunks that this record marked.
+ *
+ * <p>After a failure, it records the confirmed deletions and backs off.
+ */
+public final class Collector {
+    /** Ends {@link #collectAll} on a container whose appends keep producing garbage. */
+    private static final int MAX_FOLLOW_UP_BATCHES = 8;
+
+    private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 10;
+    private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(100);
+
+    /** Constant, because an exponential backoff would let one failed key in every request stall the collector. */
+    private static final Duration PARTIAL_FAILURE_DELAY = Duration.ofSeconds(2);
+
+    private final MaintenanceContext context;
+    private final GcSettings settings;
+    private final PacedDeleter deleter;
+    private final MaintenanceLoop loop;
+    private final AtomicLong collectedCount = new AtomicLong();
+    private volatile GarbageBacklog backlog = GarbageBacklog.EMPTY;
+
+    /** Confined to the loop. Passes over rows whose deletion failed, so that they cannot block the queue. */
+    private long nextSequence;
+
+    /** Confined to the loop. A version that another journal record is known to follow. */
+    private @Nullable JournalState supersededVersion;
+
+    private enum BatchResult {
+        /** There were no marks. */
+        EMPTY,
+        /** The batch covered the last mark. */
+        LAST,
+        /** Further marks follow the batch. */
+        FULL
+    }
+
+    public Collector(MaintenanceContext context, GcSettings settings, DeletionPacer pacer) {
+        this.context = context;
+        this.settings = settings;
+        this.deleter = new PacedDeleter(context, pacer);
+        this.loop = new MaintenanceLoop("collection", context);
+    }
+
+    public void start() {
+        loop.start(this::runPass);
+    }
+
+    /**
+     * Blocks until the marked chunks are deleted, together with the garbage that recording their deletion produces.
+     *
+     * @throws ObjectStoreException if the store rejects a deletion or keeps failing
+     */
+    public void collectAll() {
+        loop.runExclusively(() -> {
+            nextSequence = 0;
+            // The journal comes first, because its marks can move to the tables.
+            collectCurrentJournalMarks();
+            collectCurrentTableMarks();
+            int followUpCount = 0;
+            while (followUpCount < MAX_FOLLOW_UP_BATCHES && collectBatchWithRetries() != BatchResult.EMPTY) {
+                followUpCount++;
+            }
+        });
+    }
+
+    public GarbageBacklog getBacklog() {
+        return backlog;
+    }
+
+    public long getCollectedCount() {
+        return collectedCount.get();
+    }
+
+    private Duration runPass() {
+        long previousCount = collectedCount.get();
+        try {
+            return collectBatch() == BatchResult.FULL ? Duration.ZERO : settings.interval();
+        } catch (ObjectStoreException failure) {
+            if (!failure.isRetryable() || collectedCount.get() == previousCount) {
+                throw failure;
+            }
+            return PARTIAL_FAILURE_DELAY;
+        }
+    }
+
+    private void collectCurrentJournalMarks() {
+        List<GarbageRange> ranges = context.host().getDurableVersion().journal().garbage();
+        collectWhile(
+                version -> ranges.stream().flatMap(GarbageRange::streamKeys).anyMatch(version.journal()::isMarked));
+    }
+
+    private void collectCurrentTableMarks() {
+        long endSequence =
+                context.host().readDurable(version -> version.metadata().getCounter(Counter.GARBAGE_TAIL));
+        collectWhile(
+                version -> version.metadata().scanGarbage().limit(1).anyMatch(row -> row.sequence() < endSequence));
+    }
+
+    private void collectWhile(Predicate<DurableVersion> hasMarks) {
+        while (context.host().readDurable(hasMarks::test)) {
+            collectBatchWithRetries();
+        }
+    }
+
+    private BatchResult collectBatchWithRetries() {
+        var backoff = new Backoff(
+                INITIAL_RETRY_DELAY, settings.interval(), context.environment().random());
+        int failedAttempts = 0;
+        while (true) {
+            long previousCount = collectedCount.get();
+            try {
+                return collectBatch();
+            } catch (ObjectStoreException failure) {
+                failedAttempts = collectedCount.get() > previousCount ? 0 : failedAttempts + 1;
+                if (!failure.isRetryable() || failedAttempts == MAX_ATTEMPTS_WITHOUT_PROGRESS) {
+                    throw failure;
+                }
+                context.getScheduler().sleep(backoff.nextDelay());
+            }
+        }
+    }
+
+    private BatchResult collectBatch() {
+        if (updateBacklog().chunkCount() == 0) {
+            nextSequence = 0;
+            return BatchResult.EMPTY;
+        }
+        // Recording a batch adds journal records and table chunks, with which a small limit would never catch up.
+        int maxJournalKeys = Math.max(settings.batchSize(), ObjectStore.MAX_DELETE_KEYS);
+        DeletionBatch batch = context.host()
+                .readDurable(version ->
+                        DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, settings.batchSize()));
+        confirmMarks(batch.version());
+        boolean hasMoreRows = batch.rows().size() == settings.batchSize();
+        PacedDeleter.Outcome outcome = deleter.deleteKeys(batch.formatKeys());
+        Optional<ObjectStoreException> failure = outcome.failure();
+        boolean full = !outcome.complete() || hasMoreRows || batch.journalKeys().size() == maxJournalKeys;
+        if (outcome.complete()) {
+            nextSequence = hasMoreRows ? batch.rows().getLast().sequence() + 1 : 0;
+        }
+        DeletionBatch deleted = batch.retainKeys(outcome.deletedKeys());
+        if (!deleted.isEmpty()) {
+            collectedCount.addAndGet(
+                    deleted.journalKeys().size() + (long) deleted.rows().size());
+            loop.commitTransaction(
+                    full || failure.isPresent() ? Urgency.IMMEDIATE : Urgency.NEXT_CHECKPOINT, deleted::removeMarks);
+            updateBacklog();
+        }
+        if (failure.isPresent()) {
+            throw failure.get();
+        }
+        return full ? BatchResult.FULL : BatchResult.LAST;
+    }
+
+    /** Writes no record for marks that are already confirmed, so that failing deletions do not fill the journal. */
+    private void confirmMarks(DurableVersion version) {
+        JournalState journal = version.journal();
+        if (supersededVersion == null
+                || !supersededVersion.garbage().equals(journal.garbage())
+                || !supersededVersion.tables().equals(journal.tables())) {
+            context.host().ensureSuperseded(version);
+            supersededVersion = journal;
+        }
+    }
+
+    /** Measures the backlog that {@link #getBacklog} reports. Blocks. */
+    public GarbageBacklog updateBacklog() {
+        GarbageBacklog measured = context.host().readDurable(GarbageBacklog::measureBacklog);
+        backlog = measured;
+        return measured;
+    }
+}

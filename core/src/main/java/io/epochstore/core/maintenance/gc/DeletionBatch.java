@@ -1,0 +1,74 @@
+package io.epochstore.core.maintenance.gc;
+
+import io.epochstore.core.format.journal.GarbageRange;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.format.metadata.GarbageRow;
+import io.epochstore.core.write.checkpoint.DurableVersion;
+import io.epochstore.core.write.checkpoint.Transaction;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Marks that were read from {@code version}. They are irrevocable once a later version is durable, and keys are never
+ * reused, so from then on deleting these chunks is safe at any time, even for a fenced owner.
+ *
+ * @param journalKeys chunks that the journal marks
+ * @param rows chunks that the tables mark
+ */
+record DeletionBatch(DurableVersion version, List<ChunkKey> journalKeys, List<GarbageRow> rows) {
+    /** Reads the journal's oldest marks, and those in the tables from {@code firstSequence} on. Blocks. */
+    static DeletionBatch readMarks(DurableVersion version, int maxJournalKeys, long firstSequence, int maxRows) {
+        return new DeletionBatch(
+                version,
+                version.journal().garbage().stream()
+                        .flatMap(GarbageRange::streamKeys)
+                        .limit(maxJournalKeys)
+                        .toList(),
+                version.metadata().scanGarbage(firstSequence).limit(maxRows).toList());
+    }
+
+    boolean isEmpty() {
+        return journalKeys.isEmpty() && rows.isEmpty();
+    }
+
+    /** Returns each key once, although the audit can mark a chunk that is already marked. */
+    List<String> formatKeys() {
+        return Stream.concat(journalKeys.stream(), rows.stream().map(GarbageRow::key))
+                .map(ChunkKey::format)
+                .distinct()
+                .toList();
+    }
+
+    DeletionBatch retainKeys(Set<String> keys) {
+        return new DeletionBatch(
+                version,
+                journalKeys.stream().filter(key -> keys.contains(key.format())).toList(),
+                rows.stream().filter(row -> keys.contains(row.key().format())).toList());
+    }
+
+    /**
+     * Removes the marks of this batch, whose chunks the store has confirmed as absent.
+     *
+     * <p>Removing rows writes a table chunk, which becomes garbage when it is merged. That garbage is marked in the
+     * journal, and removing such a mark changes no row, so an idle container stops writing.
+     */
+    void removeMarks(Transaction transaction) {
+        int firstIndex = 0;
+        for (int index = 1; index <= journalKeys.size(); index++) {
+            if (index == journalKeys.size() || !areConsecutive(journalKeys.get(index - 1), journalKeys.get(index))) {
+                transaction.removeGarbage(journalKeys.get(firstIndex), index - firstIndex);
+                firstIndex = index;
+            }
+        }
+        if (!rows.isEmpty()) {
+            transaction.rows().removeGarbage(rows);
+        }
+    }
+
+    private static boolean areConsecutive(ChunkKey first, ChunkKey second) {
+        return first instanceof SystemChunkKey key
+                && key.withOffset(key.offset() + 1).equals(second);
+    }
+}

@@ -1,0 +1,45 @@
+package io.epochstore.core.maintenance.gc;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The pacing of retention, marking, collection and the audit.
+ *
+ * @param interval the delay between passes of retention, marking and collection that find no backlog
+ * @param batchSize the most rows or keys that one pass processes
+ * @param maxClockSkew the difference between the node's and the store's clocks above which nothing expires by age
+ * @param fencedEpochAuditDelays the increasing delays after a takeover at which the fenced epoch is audited
+ * @param auditRotationInterval the delay between two steps of the audit of all epochs
+ */
+public record GcSettings(
+        Duration interval,
+        int batchSize,
+        Duration maxClockSkew,
+        List<Duration> fencedEpochAuditDelays,
+        Duration auditRotationInterval) {
+    public static final GcSettings DEFAULT = new GcSettings(
+            Duration.ofSeconds(5),
+            4000,
+            Duration.ofSeconds(30),
+            List.of(Duration.ofSeconds(40), Duration.ofMinutes(5), Duration.ofHours(1)),
+            Duration.ofMinutes(5));
+
+    public GcSettings {
+        fencedEpochAuditDelays = List.copyOf(fencedEpochAuditDelays);
+        checkArgument(batchSize > 0, "batchSize %s is not positive", batchSize);
+        checkArgument(
+                Stream.of(interval, maxClockSkew, auditRotationInterval).allMatch(Duration::isPositive),
+                "interval %s, maxClockSkew %s and auditRotationInterval %s must be positive",
+                interval,
+                maxClockSkew,
+                auditRotationInterval);
+        checkArgument(
+                fencedEpochAuditDelays.stream().allMatch(Duration::isPositive),
+                "fencedEpochAuditDelays %s must be positive",
+                fencedEpochAuditDelays);
+    }
+}

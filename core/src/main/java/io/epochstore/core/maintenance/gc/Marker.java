@@ -1,0 +1,121 @@
+package io.epochstore.core.maintenance.gc;
+
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.log.LogHeader;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.maintenance.job.MaintenanceContext;
+import io.epochstore.core.maintenance.job.MaintenanceLoop;
+import io.epochstore.core.write.checkpoint.Urgency;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Cycles through the truncated and deleted segments, and commits one {@link MarkingBatch} at a time. Thread-safe. */
+public final class Marker {
+    /** Each segment can cost serial table reads, and a batch must fit in a brief epoch. */
+    private static final int MAX_BATCH_SEGMENTS = 256;
+
+    private final MaintenanceContext context;
+    private final GcSettings settings;
+    private final MaintenanceLoop loop;
+    private final Runnable onMarked;
+    private volatile boolean pendingMarks = true;
+
+    /** The latest log chunk that truncates or deletes a segment. */
+    private volatile @Nullable LogKey lastRemovalChunk;
+
+    /** The version at the start of the latest sweep, which covers the operations that precede its live log. */
+    private volatile JournalState sweepVersion;
+
+    /** Confined to the loop. */
+    private long nextSegmentId;
+
+    /** Creates a marker that calls {@code onMarked}, which may block, when a batch is durable. */
+    public Marker(MaintenanceContext context, GcSettings settings, Runnable onMarked) {
+        this.onMarked = onMarked;
+        this.context = context;
+        this.settings = settings;
+        this.loop = new MaintenanceLoop("marking", context);
+        this.sweepVersion = context.host().getDurableVersion().journal();
+    }
+
+    public void start() {
+        loop.start(() -> markBatch() ? Duration.ZERO : settings.interval());
+    }
+
+    /** Blocks until every truncation and deletion that is in the tables now is marked. */
+    public void markAll() {
+        loop.runExclusively(() -> {
+            nextSegmentId = 0;
+            boolean hasMore;
+            do {
+                hasMore = markBatch();
+            } while (hasMore);
+        });
+    }
+
+    public void onCommitted(LogHeader header) {
+        for (LogOperation operation : header.getControlOperations()) {
+            if (operation instanceof LogOperation.TruncateSegment || operation instanceof LogOperation.DeleteSegment) {
+                lastRemovalChunk = header.key();
+            }
+        }
+    }
+
+    public boolean hasPendingMarks() {
+        LogKey removalChunk = lastRemovalChunk;
+        return (removalChunk != null && sweepVersion.isLiveLog(removalChunk)) || pendingMarks;
+    }
+
+    /** Returns whether the sweep has more segments. */
+    private boolean markBatch() {
+        JournalState journal = context.host().getDurableVersion().journal();
+        List<Long> segmentIds = context.host()
+                .readDurable(version -> version.metadata()
+                        .scanPendingMarks(nextSegmentId)
+                        .limit(MAX_BATCH_SEGMENTS)
+                        .toList());
+        pendingMarks = !segmentIds.isEmpty();
+        if (nextSegmentId == 0) {
+            sweepVersion = journal;
+        }
+        nextSegmentId = 0;
+        if (segmentIds.isEmpty()) {
+            return false;
+        }
+        int expectedCount = context.host().readDurable(version -> prefetchByDryRun(version.metadata(), segmentIds));
+        boolean fullPage = segmentIds.size() == MAX_BATCH_SEGMENTS;
+        Urgency urgency = fullPage || expectedCount < segmentIds.size() ? Urgency.IMMEDIATE : Urgency.NEXT_CHECKPOINT;
+        var finishedCount = new AtomicInteger();
+        loop.commitTransaction(urgency, transaction -> finishedCount.set(markSegments(transaction.rows(), segmentIds)));
+        onMarked.run();
+
+        if (finishedCount.get() < segmentIds.size()) {
+            nextSegmentId = segmentIds.get(finishedCount.get());
+        } else if (fullPage) {
+            nextSegmentId = segmentIds.getLast() + 1;
+        } else {
+            pendingMarks = false;
+        }
+        return pendingMarks;
+    }
+
+    /** Marks in a batch that is discarded. That fills the block cache: a table read in the transaction delays checkpoints. */
+    private int prefetchByDryRun(MetadataView rows, List<Long> segmentIds) {
+        context.lookUpInParallel(
+                "marking-prefetch",
+                segmentIds,
+                segmentId -> rows.getSegment(segmentId)
+                        .flatMap(_ -> rows.findExtent(
+                                segmentId, rows.getProgress(segmentId).markedOffset())));
+        return markSegments(rows.newBatch(), segmentIds);
+    }
+
+    private int markSegments(MetadataBatch rows, List<Long> segmentIds) {
+        return MarkingBatch.markSegments(rows, segmentIds, settings.batchSize(), context.getTimeMillis());
+    }
+}

@@ -1,0 +1,76 @@
+package io.epochstore.core.maintenance.gc;
+
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.metadata.ChunkReferences;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.format.metadata.SegmentProgressRow;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.WriterRow;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One bounded step of marking: removes dead extents of truncated and deleted segments, and marks their chunks. Its
+ * progress is in the rows that it writes, so any later owner can continue. Not thread-safe; single use.
+ */
+final class MarkingBatch {
+    private final MetadataBatch rows;
+    private final List<ExtentRow> removedExtents = new ArrayList<>();
+    private int remainingRows;
+
+    private MarkingBatch(MetadataBatch rows, int maxRows) {
+        this.rows = rows;
+        this.remainingRows = maxRows;
+    }
+
+    /** Removes at most {@code maxRows} extents and writers, and returns how many of {@code segmentIds} it finished. Blocks. */
+    static int markSegments(MetadataBatch rows, List<Long> segmentIds, int maxRows, long timeMillis) {
+        var batch = new MarkingBatch(rows, maxRows);
+        int finishedCount = 0;
+        while (finishedCount < segmentIds.size() && batch.markSegment(segmentIds.get(finishedCount))) {
+            finishedCount++;
+        }
+        ChunkReferences.releaseExtents(rows, batch.removedExtents, timeMillis);
+        return finishedCount;
+    }
+
+    /** Returns false if the row limit was reached, so that the segment may have more dead rows. */
+    private boolean markSegment(long segmentId) {
+        SegmentRow segment = rows.getSegment(segmentId)
+                .orElseThrow(
+                        () -> new IllegalStateException("segment " + segmentId + " awaits marking but has no row"));
+        removeExtents(segmentId, segment.isDeleted() ? Long.MAX_VALUE : segment.startOffset());
+        if (segment.isDeleted()) {
+            List<WriterKey> writers = rows.scanWriters(segmentId)
+                    .limit(remainingRows)
+                    .map(WriterRow::getKey)
+                    .toList();
+            writers.forEach(rows::deleteWriter);
+            remainingRows -= writers.size();
+        }
+        if (remainingRows == 0) {
+            return false;
+        }
+        if (segment.isDeleted()) {
+            rows.deleteSegment(segmentId);
+        } else {
+            rows.deletePendingMark(segmentId);
+        }
+        return true;
+    }
+
+    private void removeExtents(long segmentId, long maxEndOffset) {
+        List<ExtentRow> extents = rows.scanExtents(
+                        segmentId, rows.getProgress(segmentId).markedOffset())
+                .limit(remainingRows)
+                .takeWhile(extent -> extent.getEndOffset() <= maxEndOffset)
+                .toList();
+        if (!extents.isEmpty()) {
+            extents.forEach(rows::deleteExtent);
+            rows.putProgress(new SegmentProgressRow(segmentId, extents.getLast().getEndOffset()));
+            removedExtents.addAll(extents);
+            remainingRows -= extents.size();
+        }
+    }
+}

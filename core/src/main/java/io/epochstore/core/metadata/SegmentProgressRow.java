@@ -1,8 +1,0 @@
-package io.epochstore.core.metadata;
-
-/**
- * How far marking has processed a segment. Scans resume here, so they never cross the tombstones of earlier work.
- *
- * @param markedOffset no extent ends at or below this offset
- */
-public record SegmentProgressRow(long segmentId, long markedOffset) {}

@@ -1,5 +1,0 @@
-/** A container's metadata as typed rows of one LSM tree: segments, writers, extents, packs and garbage. */
-@NullMarked
-package io.epochstore.core.metadata;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,157 @@
+package io.epochstore.core.read.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.RangeRead;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.read.range.SegmentReader;
+import io.epochstore.core.read.range.SegmentReaders;
+import io.epochstore.core.state.epoch.EpochContext;
+import io.epochstore.core.state.epoch.OwnershipConfirmer;
+import io.epochstore.core.state.segment.CommittedState;
+import io.epochstore.core.state.segment.Rejections;
+import io.epochstore.core.state.segment.SegmentState;
+import io.epochstore.core.state.segment.Snapshot;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Answers the read-only requests of {@link io.epochstore.core.api.SegmentStore}. Thread-safe; methods block.
+ *
+ * <p>A query takes its snapshot after the request arrived, so it sees all that this owner has acknowledged. Its answer,
+ * a rejection included, waits for a confirmation that no successor could have acknowledged more by then.
+ */
+public final class SegmentQueries {
+    private static final Comparator<String> UTF8_ORDER =
+            Comparator.comparing(name -> name.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+
+    private final EpochContext context;
+    private final CommittedState state;
+    private final OwnershipConfirmer confirmer;
+    private final SegmentReaders readers;
+
+    public SegmentQueries(
+            EpochContext context, CommittedState state, OwnershipConfirmer confirmer, SegmentReaders readers) {
+        this.context = context;
+        this.state = state;
+        this.confirmer = confirmer;
+        this.readers = readers;
+    }
+
+    public SegmentInfo getSegmentInfo(long segmentId, NameScope scope) {
+        return readLinearizably(
+                snapshot -> snapshot.requireSegment(segmentId, scope).toInfo());
+    }
+
+    public SegmentInfo getSegmentInfo(String name, NameScope scope) {
+        Rejections.checkName(name);
+        Rejections.checkAccess(name, scope);
+        return readLinearizably(snapshot -> {
+            SegmentState segment = snapshot.loadSegmentsByName(List.of(name)).get(name);
+            if (segment == null) {
+                throw new ContainerException(ErrorCode.SEGMENT_NOT_FOUND, "segment '" + name + "' does not exist");
+            }
+            return segment.toInfo();
+        });
+    }
+
+    public List<SegmentInfo> listSegments(String prefix, String afterName, int limit, NameScope scope) {
+        Rejections.checkNamePart("prefix", prefix);
+        Rejections.checkAccess(prefix, scope);
+        Rejections.checkNamePart("afterName", afterName);
+        Rejections.checkAtLeast("limit", limit, 1);
+        Rejections.checkAtMost("limit", limit, Limits.MAX_PAGE_SIZE);
+        return readLinearizably(snapshot -> {
+            List<Long> segmentIds = listSegmentIds(snapshot, prefix, afterName, limit);
+            Map<Long, SegmentState> segments = snapshot.loadSegments(segmentIds);
+            return segmentIds.stream()
+                    .map(segmentId -> requireNonNull(segments.get(segmentId)).toInfo())
+                    .toList();
+        });
+    }
+
+    private static List<Long> listSegmentIds(Snapshot snapshot, String prefix, String afterName, int limit) {
+        Map<String, Optional<Long>> changes = snapshot.getNameChanges();
+        changes.keySet().removeIf(name -> !name.startsWith(prefix) || UTF8_ORDER.compare(name, afterName) <= 0);
+        int deletedCount = Collections.frequency(changes.values(), Optional.empty());
+        SortedMap<String, Optional<Long>> idsByName = new TreeMap<>(UTF8_ORDER);
+        for (SegmentRow row : snapshot.tables().listSegments(prefix, afterName, limit + deletedCount)) {
+            idsByName.put(row.name(), Optional.of(row.segmentId()));
+        }
+        idsByName.putAll(changes);
+        return idsByName.values().stream()
+                .flatMap(Optional::stream)
+                .limit(limit)
+                .toList();
+    }
+
+    public long findOffset(long segmentId, long timeMillis, NameScope scope) {
+        return readLinearizably(snapshot -> {
+            SegmentState segment = snapshot.requireSegment(segmentId, scope);
+            long startOffset = segment.getStartOffset();
+            long minCommitMillis = snapshot.tables().findMinCommitTimeMillis(timeMillis);
+            return snapshot.tables()
+                    .findOffsetByTime(segmentId, startOffset, minCommitMillis)
+                    .orElseGet(() -> snapshot.findSections(segmentId).stream()
+                            .filter(section -> section.chunk().getEffectiveCommitTimeMillis() >= minCommitMillis
+                                    && section.operations().getEndOffset() > startOffset)
+                            .mapToLong(section ->
+                                    Math.max(startOffset, section.operations().startOffset()))
+                            .findFirst()
+                            .orElse(segment.getLength()));
+        });
+    }
+
+    public RangeRead openRead(long segmentId, long offset, long maxLength, NameScope scope) {
+        Rejections.checkAtLeast("maxLength", maxLength, 0);
+        return readLinearizably(
+                snapshot -> {
+                    SegmentState segment = snapshot.requireSegment(segmentId, scope);
+                    Rejections.checkReadable(segment, offset);
+                    long endOffset = offset + Math.min(maxLength, segment.getLength() - offset);
+                    SegmentReader reader = readers.openReader(segmentId, offset, endOffset);
+                    // The first fetch overlaps the ownership confirmation.
+                    reader.prefetch();
+                    return new SegmentRangeRead(context, readers, segment.toInfo(), endOffset, reader);
+                },
+                RangeRead::close);
+    }
+
+    private <T> T readLinearizably(Function<Snapshot, T> query) {
+        return readLinearizably(query, _ -> {});
+    }
+
+    private <T> T readLinearizably(Function<Snapshot, T> query, Consumer<T> discardResult) {
+        CompletableFuture<Void> confirmation = confirmer.confirmOwnership();
+        T result;
+        try {
+            result = state.read(query);
+        } catch (ContainerException rejection) {
+            context.getScheduler().await(confirmation);
+            throw rejection;
+        }
+        try {
+            context.getScheduler().await(confirmation);
+        } catch (CancellationException stopped) {
+            discardResult.accept(result);
+            throw stopped;
+        }
+        return result;
+    }
+}

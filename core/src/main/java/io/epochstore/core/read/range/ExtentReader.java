@@ -1,0 +1,68 @@
+package io.epochstore.core.read.range;
+
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.format.chunk.ChunkReader;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.layout.UnreadableRangeException;
+import io.epochstore.core.format.log.LogHeader;
+import io.epochstore.core.format.log.LogReader;
+import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.log.StoredLogHeader;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import java.util.Optional;
+
+/** Reads verified bytes of any kind of extent, in one attempt. Thread-safe. */
+public final class ExtentReader {
+    private final ChunkReader chunkReader;
+    private final LogReader logReader;
+
+    public ExtentReader(ContainerStore store, Scheduler scheduler) {
+        chunkReader = new ChunkReader(store, scheduler);
+        logReader = new LogReader(store);
+    }
+
+    /**
+     * Returns {@code length} bytes from the segment offset {@code offset}. Blocks. The caller releases them.
+     *
+     * @throws UnreadableRangeException if the chunk is damaged or absent
+     * @throws ContainerException if the extent is lost
+     */
+    public ByteBuf readRange(ExtentRow extent, long offset, int length) {
+        long segmentId = extent.segmentId();
+        if (extent.isLost()) {
+            throw new ContainerException(
+                    ErrorCode.DATA_CORRUPTED,
+                    "object %s was damaged; a repair has declared bytes [%d, %d) of segment %d lost"
+                            .formatted(extent.chunk(), extent.startOffset(), extent.getEndOffset(), segmentId));
+        }
+        try {
+            return extent.chunk() instanceof LogKey key
+                    ? readLog(key, segmentId, offset, length)
+                    : chunkReader.readRange(extent.getLocation(), offset, length);
+        } catch (CorruptObjectException failure) {
+            throw extent.isInLog()
+                    ? new UnreadableRangeException(failure, segmentId, extent.startOffset(), extent.getEndOffset())
+                    : UnreadableRangeException.withDefaultRange(
+                            failure, segmentId, extent.startOffset(), extent.getEndOffset());
+        }
+    }
+
+    /** The positions and checksums of the appends are only in the chunk's header. */
+    private ByteBuf readLog(LogKey key, long segmentId, long offset, int length) {
+        Optional<ByteBuf> bytes = Optional.empty();
+        if (logReader.readSlot(key) instanceof Slot.Written<StoredLogHeader> written) {
+            LogHeader header = written.content().header();
+            SegmentOperations section = header.findSegment(segmentId)
+                    .filter(found -> found.startOffset() <= offset && offset + length <= found.getEndOffset())
+                    .orElseThrow(() -> new CorruptObjectException(key, "its header lacks the appends of an extent"));
+            bytes = logReader.readPayload(header, section, offset, length);
+        }
+        return bytes.orElseThrow(() -> CorruptObjectException.forMissingObject(key, "an extent references it"));
+    }
+}

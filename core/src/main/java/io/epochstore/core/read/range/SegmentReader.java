@@ -1,0 +1,93 @@
+package io.epochstore.core.read.range;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+
+/** An asynchronous read of one committed byte range of a segment. Thread-safe; only {@link #prefetch} blocks. */
+public final class SegmentReader implements AutoCloseable {
+    private final Scheduler scheduler;
+
+    /** Used by the task of the outstanding {@link #readNext} call, or by {@link #close} when there is none. */
+    private final ReadAheadQueue queue;
+
+    private boolean reading;
+    private boolean closed;
+
+    /** Creates a reader whose buffers are charged to the read budget until they are returned. Makes no request. */
+    SegmentReader(
+            ReadSource source,
+            long segmentId,
+            long startOffset,
+            long endOffset,
+            Scheduler scheduler,
+            ReadResources resources) {
+        this.scheduler = scheduler;
+        queue = new ReadAheadQueue(source, segmentId, startOffset, endOffset, scheduler, resources);
+    }
+
+    /**
+     * Starts the first requests, whose bytes stay charged until {@link #readNext} returns them. Blocks to locate the bytes
+     * and for the budget. Call it before the reader is shared. After a failure the reader holds nothing.
+     */
+    public void prefetch() {
+        try {
+            queue.fillWindow();
+        } catch (RuntimeException failure) {
+            close();
+            throw failure;
+        }
+    }
+
+    /**
+     * Returns the next bytes, or empty after the end of the range. The caller releases the buffer, also if it has closed
+     * this reader meanwhile. At most one call may be outstanding. A failure closes the reader.
+     */
+    public CompletableFuture<Optional<ByteBuf>> readNext() {
+        synchronized (this) {
+            checkState(!reading, "another readNext call is outstanding");
+            if (closed) {
+                return CompletableFuture.failedFuture(new CancellationException("segment reader is closed"));
+            }
+            reading = true;
+        }
+        return scheduler.fork("segment-read", () -> {
+            try {
+                return queue.takeNext();
+            } catch (RuntimeException failure) {
+                close();
+                throw failure;
+            } finally {
+                finishRead();
+            }
+        });
+    }
+
+    /** Releases the read-ahead. Idempotent. */
+    @Override
+    public void close() {
+        boolean ownsQueue;
+        synchronized (this) {
+            ownsQueue = !closed && !reading;
+            closed = true;
+        }
+        if (ownsQueue) {
+            queue.discardReadAhead();
+        }
+    }
+
+    private void finishRead() {
+        boolean closedDuringRead;
+        synchronized (this) {
+            reading = false;
+            closedDuringRead = closed;
+        }
+        if (closedDuringRead) {
+            queue.discardReadAhead();
+        }
+    }
+}

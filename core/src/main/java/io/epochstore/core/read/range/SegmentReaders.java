@@ -1,0 +1,31 @@
+package io.epochstore.core.read.range;
+
+import io.epochstore.core.state.epoch.EpochContext;
+import io.epochstore.core.state.segment.CommittedState;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Opens the readers of one epoch, and counts the bytes that range reads and subscriptions deliver. Thread-safe. */
+public final class SegmentReaders {
+    private final EpochContext context;
+    private final ReadSource source;
+    private final ReadResources resources;
+    private final AtomicLong deliveredBytes;
+
+    public SegmentReaders(
+            EpochContext context, CommittedState state, ReadResources resources, AtomicLong deliveredBytes) {
+        this.context = context;
+        this.source = new SegmentSource(context, state);
+        this.resources = resources;
+        this.deliveredBytes = deliveredBytes;
+    }
+
+    /** Returns a reader of a committed range, which the caller closes. Makes no request. */
+    public SegmentReader openReader(long segmentId, long startOffset, long endOffset) {
+        return new SegmentReader(source, segmentId, startOffset, endOffset, context.getScheduler(), resources);
+    }
+
+    public void recordDelivery(ByteBuf bytes) {
+        deliveredBytes.addAndGet(bytes.readableBytes());
+    }
+}

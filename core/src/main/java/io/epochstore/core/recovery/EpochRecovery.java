@@ -1,0 +1,220 @@
+package io.epochstore.core.recovery;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.JournalRecord;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.journal.SealPosition;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.log.StoredLogHeader;
+import io.epochstore.runtime.Parallel;
+import io.epochstore.runtime.Scheduler;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Reads, and on request seals, the journal and log of one epoch. One task uses it at a time. All methods block until
+ * their subtasks have ended, and may be repeated after a failure.
+ */
+final class EpochRecovery {
+    /** The final state of an epoch, and where its journal and log end. */
+    record SealedEpoch(RecoveredState state, SealPosition journalSeal, SealPosition logSeal) {}
+
+    private final ContainerStore store;
+    private final Scheduler scheduler;
+    private final EpochRecord epochRecord;
+    private final SlotScanner<JournalRecord> journal;
+    private final SlotScanner<StoredLogHeader> log;
+    private final LogHeaderLoader headerLoader;
+    private final Map<LogKey, SlotRead<StoredLogHeader>> inheritedSlots = new HashMap<>();
+    private boolean sealsObserved;
+
+    EpochRecovery(ContainerStore store, Scheduler scheduler, TakeoverBudget.Account account, EpochRecord epochRecord) {
+        this.store = store;
+        this.scheduler = scheduler;
+        this.epochRecord = epochRecord;
+        long epoch = epochRecord.snapshot().epoch();
+        journal = new SlotScanner<>(new SlotSequence.Journal(store, scheduler, epoch), JournalState.FIRST_SLOT);
+        headerLoader = new LogHeaderLoader(store, scheduler, account);
+        log = new SlotScanner<>(new SlotSequence.Log(headerLoader, epoch), 0);
+    }
+
+    long getEpoch() {
+        return epochRecord.snapshot().epoch();
+    }
+
+    EpochRecord getEpochRecord() {
+        return epochRecord;
+    }
+
+    /** Returns whether {@code hint} is evidence of this epoch's claim, and if so requires its slots from now on. */
+    boolean tryApplyEvidence(TakeoverHint hint) {
+        if (hint.epoch() != getEpoch() || !epochRecord.attemptId().equals(hint.attemptId())) {
+            return false;
+        }
+        // Nothing depends on the last journal record, so its loss need not stop the container.
+        journal.requireEndAtLeast(hint.journalOffset() - 1);
+        log.requireEndAtLeast(hint.logOffset());
+        return true;
+    }
+
+    /**
+     * Returns a state that includes every operation acknowledged before the call, provided that the epoch is still the
+     * latest afterwards. Returns empty if a checkpoint passed the log scan; the caller may then try again.
+     */
+    Optional<RecoveredState> tryReadCommitted(TakeoverHint hint) {
+        scanLog(scanJournal(hint), hint);
+        // Any chunk that was collected during the log scan is below the log start of a version read after it.
+        JournalState state = scanJournal(hint);
+        return log.advanceStart(state.logStart()) ? Optional.empty() : Optional.of(buildState(state));
+    }
+
+    /**
+     * Reads the journal and then the log below {@code position}, in one round each, and returns whether every slot was
+     * there. {@code onJournal} receives the journal version before the log is read.
+     */
+    boolean tryReadBelow(TakeoverHint position, Consumer<JournalState> onJournal) {
+        if (!journal.scanBelow(position.journalOffset())) {
+            return false;
+        }
+        JournalState state = replayJournal();
+        onJournal.accept(state);
+        log.advanceStart(state.logStart());
+        return checkBoth(() -> log.scanBelow(position.logOffset()), () -> readInheritedLog(state));
+    }
+
+    /** Reads what followed the prefetch in one round. If the seals are where {@code hint} says, {@link #seal} does not search. */
+    void scanToSeals(TakeoverHint hint) {
+        TakeoverHint position = restrictHint(hint);
+        sealsObserved = checkBoth(
+                () -> journal.scanToSeal(position.journalOffset()), () -> log.scanToSeal(position.logOffset()));
+    }
+
+    /** Seals the journal, then the log. */
+    SealedEpoch seal(TakeoverHint hint) {
+        CompletableFuture<?> logScan = CompletableFuture.allOf();
+        if (!sealsObserved) {
+            JournalState unsealedState = scanJournalAndReportedLogEnd(hint);
+            // The log scan overlaps the journal seal. It only caches content, so its log start may be stale.
+            logScan = scheduler.forkAction("log-scan", () -> scanLog(unsealedState, hint));
+        }
+        // If this attempt fails, the next one must read again.
+        sealsObserved = false;
+        var sealer = new SlotSealer(store, scheduler);
+        SealPosition journalSeal;
+        try {
+            journalSeal = sealer.seal(journal);
+        } finally {
+            scheduler.awaitCompletion(logScan);
+        }
+        scheduler.await(logScan);
+
+        // The owner can now mark nothing more, so no slot from this version's log start can be collected.
+        JournalState state = replayJournal();
+        if (log.advanceStart(state.logStart())) {
+            scanLog(state, hint);
+        }
+        SealPosition logSeal = sealer.seal(log);
+        return new SealedEpoch(buildState(state), journalSeal, logSeal);
+    }
+
+    /** Fails for a bucket that is behind before any seal takes a slot that a complete copy would fill. */
+    private JournalState scanJournalAndReportedLogEnd(TakeoverHint hint) {
+        runBoth(() -> journal.scan(restrictHint(hint).journalOffset()), log::readReportedEnd);
+        JournalState state = replayJournal();
+        log.advanceStart(state.logStart());
+        // The owner may also have collected that slot since the journal was read, which a full read distinguishes.
+        return log.reachesReportedEnd()
+                ? state
+                : tryReadCommitted(hint).map(RecoveredState::journal).orElse(state);
+    }
+
+    /** Offsets from another epoch would only misdirect the search. */
+    private TakeoverHint restrictHint(TakeoverHint hint) {
+        return hint.epoch() == getEpoch() ? hint : TakeoverHint.NONE;
+    }
+
+    private JournalState scanJournal(TakeoverHint hint) {
+        journal.scan(restrictHint(hint).journalOffset());
+        return replayJournal();
+    }
+
+    private JournalState replayJournal() {
+        JournalState state = epochRecord.snapshot();
+        for (Map.Entry<Long, JournalRecord> slot :
+                journal.getCommittedContents().entrySet()) {
+            var key = new JournalKey(store.containerId(), getEpoch(), slot.getKey());
+            try {
+                state = switch (slot.getValue()) {
+                    case JournalRecord.Snapshot snapshot -> snapshot.state();
+                    case JournalRecord.Delta delta -> state.applyEdits(delta.edits(), delta.timeMillis());
+                };
+            } catch (IllegalArgumentException exception) {
+                throw new CorruptObjectException(key, "the delta does not apply: " + exception.getMessage());
+            }
+            checkState(state.offset() == key.offset(), "replay of %s produced version %s", key, state.offset());
+        }
+        return state;
+    }
+
+    private void scanLog(JournalState state, TakeoverHint hint) {
+        log.advanceStart(state.logStart());
+        runBoth(() -> log.scan(restrictHint(hint).logOffset()), () -> readInheritedLog(state));
+    }
+
+    /** Returns whether all chunks were there. The owner may have collected some since the version {@code state}. */
+    private boolean readInheritedLog(JournalState state) {
+        List<LogKey> keys = streamInheritedKeys(state)
+                .filter(key -> !hasInheritedHeader(key))
+                .toList();
+        List<SlotRead<StoredLogHeader>> reads = headerLoader.readSlots(keys);
+        for (int index = 0; index < keys.size(); index++) {
+            inheritedSlots.put(keys.get(index), reads.get(index));
+        }
+        return keys.stream().allMatch(this::hasInheritedHeader);
+    }
+
+    private boolean hasInheritedHeader(LogKey key) {
+        return inheritedSlots.get(key) instanceof SlotRead.Verified<StoredLogHeader>(Slot.Written<StoredLogHeader> _);
+    }
+
+    private void runBoth(Runnable first, Runnable second) {
+        Parallel.forEach(scheduler, "slot-scan", 2, List.of(first, second), Runnable::run);
+    }
+
+    private boolean checkBoth(BooleanSupplier first, BooleanSupplier second) {
+        return !Parallel.map(scheduler, "slot-scan", 2, List.of(first, second), BooleanSupplier::getAsBoolean)
+                .contains(false);
+    }
+
+    private RecoveredState buildState(JournalState state) {
+        Stream<StoredLogHeader> inherited = streamInheritedKeys(state).map(this::requireInheritedHeader);
+        return new RecoveredState(
+                state,
+                Stream.concat(inherited, log.getCommittedContents().values().stream())
+                        .toList());
+    }
+
+    private StoredLogHeader requireInheritedHeader(LogKey key) {
+        SlotRead<StoredLogHeader> read = inheritedSlots.get(key);
+        if (read != null && read.getOrThrow() instanceof Slot.Written<StoredLogHeader> written) {
+            return written.content();
+        }
+        throw CorruptObjectException.forMissingObject(key, "the journal of epoch " + getEpoch() + " lists it as live");
+    }
+
+    private static Stream<LogKey> streamInheritedKeys(JournalState state) {
+        return state.inheritedLog().stream().flatMap(range -> range.streamKeys(state.containerId()));
+    }
+}

@@ -1,0 +1,172 @@
+package io.epochstore.core.recovery;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.BucketBehindException;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.runtime.Parallel;
+import io.epochstore.runtime.Scheduler;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** Finds a container's latest epoch without listing. Epoch records are dense and permanent. All methods block. */
+final class EpochSearch {
+    /** A stale hint is usually only a few epochs behind, so this many successors are probed individually. */
+    private static final int ADJACENT_PROBES = 7;
+
+    private static final int EXPONENTIAL_PROBES = 14;
+
+    private final ContainerStore store;
+    private final Scheduler scheduler;
+
+    EpochSearch(ContainerStore store, Scheduler scheduler) {
+        this.store = store;
+        this.scheduler = scheduler;
+    }
+
+    /**
+     * Returns an epoch that was the latest at some time during the call, or empty if there was none. A correct {@code
+     * hint} takes one round.
+     *
+     * @throws BucketBehindException if the store lacks the claim of which {@code hint} is evidence
+     */
+    Optional<EpochRecord> findLatest(TakeoverHint hint) {
+        long knownEpoch = 0;
+        if (isPlausible(hint.epoch())) {
+            Candidate hinted = readCandidate(hint.epoch(), () -> readHinted(hint));
+            if (hinted.epochRecord().isPresent()) {
+                if (hinted.latest()) {
+                    return hinted.epochRecord();
+                }
+                knownEpoch = hint.epoch();
+            }
+        }
+        while (true) {
+            long epoch = searchAbove(knownEpoch);
+            Candidate found = readCandidate(epoch, () -> EpochRecord.read(store, epoch));
+            if (found.latest()) {
+                if (found.epochRecord().isEmpty() && epoch >= Format.FIRST_EPOCH) {
+                    throw CorruptObjectException.forMissingObject(getKey(epoch), "an earlier read found it present");
+                }
+                return found.epochRecord();
+            }
+            // The next record is new, was hidden by a wrong 404, or is lost below a later one.
+            knownEpoch = epoch + 1;
+        }
+    }
+
+    /**
+     * Returns whether no epoch follows {@code epoch}.
+     *
+     * @throws CorruptObjectException if the next epoch has left objects but its record is lost. Claiming that epoch
+     *     again would reuse its keys and drop its data
+     */
+    boolean isLatest(long epoch) {
+        EpochKey nextRecord = getKey(epoch + 1);
+        List<ChunkKey> evidence = List.of(
+                nextRecord,
+                getKey(epoch + 2),
+                new JournalKey(store.containerId(), epoch + 1, JournalState.FIRST_SLOT),
+                new LogKey(store.containerId(), epoch + 1, 0));
+        int firstPresent = probeKeys(evidence).indexOf(true);
+        if (firstPresent >= 0 && !(evidence.get(firstPresent) instanceof EpochKey) && !store.isSuperseded(epoch)) {
+            throw CorruptObjectException.forMissingObject(
+                    nextRecord, evidence.get(firstPresent) + " was written after it");
+        }
+        return firstPresent < 0;
+    }
+
+    /**
+     * Returns the record of the hinted epoch, if there is one, without checking that it is the latest.
+     *
+     * @throws BucketBehindException if the store lacks the claim of which {@code hint} is evidence
+     */
+    Optional<EpochRecord> readHinted(TakeoverHint hint) {
+        if (!isPlausible(hint.epoch())) {
+            return Optional.empty();
+        }
+        Optional<EpochRecord> stored;
+        try {
+            stored = EpochRecord.read(store, hint.epoch());
+            if (stored.isEmpty() && hint.isEvidence()) {
+                throw new BucketBehindException(getKey(hint.epoch()), describeEvidence(hint));
+            }
+        } catch (CorruptObjectException damage) {
+            // Recovery needs only the latest record.
+            if (store.isSuperseded(hint.epoch())) {
+                return Optional.empty();
+            }
+            throw damage;
+        }
+        if (hint.isEvidence() && !stored.orElseThrow().attemptId().equals(hint.attemptId())) {
+            throw new BucketBehindException(
+                    getKey(hint.epoch()),
+                    describeEvidence(hint) + ", but the store holds "
+                            + stored.orElseThrow().getClaim());
+        }
+        return stored;
+    }
+
+    private static String describeEvidence(TakeoverHint hint) {
+        return "an owner reported its claim with attempt id " + hint.attemptId();
+    }
+
+    private static boolean isPlausible(long hintEpoch) {
+        return hintEpoch >= Format.FIRST_EPOCH && hintEpoch <= Integer.MAX_VALUE;
+    }
+
+    private record Candidate(Optional<EpochRecord> epochRecord, boolean latest) {}
+
+    private Candidate readCandidate(long epoch, Supplier<Optional<EpochRecord>> readRecord) {
+        CompletableFuture<Boolean> latest = scheduler.fork("epoch-confirm", () -> isLatest(epoch));
+        return new Candidate(readRecord.get(), scheduler.await(latest));
+    }
+
+    private long searchAbove(long knownEpoch) {
+        long highestPresent = knownEpoch;
+        NavigableSet<Long> absent = new TreeSet<>();
+        while (!absent.contains(highestPresent + 1)) {
+            Long upperBound = absent.higher(highestPresent);
+            LongStream epochs = upperBound == null
+                    ? LongStream.concat(
+                            LongStream.rangeClosed(highestPresent + 1, highestPresent + ADJACENT_PROBES),
+                            Probes.chooseExponential(highestPresent, ADJACENT_PROBES + 1, EXPONENTIAL_PROBES))
+                    : Probes.chooseBetween(highestPresent, upperBound, 1);
+            List<EpochKey> keys = epochs.mapToObj(this::getKey).toList();
+            List<Boolean> present = probeKeys(keys);
+            for (int index = 0; index < keys.size(); index++) {
+                if (present.get(index)) {
+                    highestPresent = keys.get(index).epoch();
+                } else {
+                    absent.add(keys.get(index).epoch());
+                }
+            }
+        }
+        return highestPresent;
+    }
+
+    /** Returns whether each of {@code keys} exists. Takes one round. */
+    List<Boolean> probeKeys(List<? extends ChunkKey> keys) {
+        return Parallel.map(
+                scheduler,
+                "epoch-probe",
+                Probes.MAX_CONCURRENCY,
+                keys,
+                key -> store.objects().exists(key.format()));
+    }
+
+    private EpochKey getKey(long epoch) {
+        return new EpochKey(store.containerId(), epoch);
+    }
+}

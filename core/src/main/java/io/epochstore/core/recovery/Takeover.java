@@ -1,0 +1,342 @@
+package io.epochstore.core.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.BucketBehindException;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.layout.IncompatibleStoreException;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.recovery.EpochRecovery.SealedEpoch;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Parallel;
+import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One contender's takeover of a container. One task uses it at a time; all methods block.
+ *
+ * <ol>
+ *   <li>Find the latest epoch.
+ *   <li>Seal its journal, so that its owner can mark nothing more for deletion.
+ *   <li>Seal its log, so that its owner can acknowledge nothing more.
+ *   <li>Create the next epoch's record. This is the commit.
+ * </ol>
+ *
+ * <p>A contender that stops before the last step leaves only seals. {@code docs/takeover.md} has the safety argument and
+ * the bound on round trips.
+ */
+public final class Takeover {
+    private static final int MAX_READ_ONLY_ATTEMPTS = 32;
+    private static final List<Duration> END_REREAD_DELAYS =
+            LongStream.of(0, 50, 100, 200, 400).mapToObj(Duration::ofMillis).toList();
+
+    private final ContainerStore store;
+    private final Environment environment;
+    private final Scheduler scheduler;
+    private final TakeoverBudget.Account account;
+    private final EpochSearch epochs;
+    private @Nullable EpochRecovery prefetched;
+    private @Nullable UUID confirmedAttemptId;
+    private Duration sealDuration = Duration.ZERO;
+    private Duration claimDuration = Duration.ZERO;
+
+    /** Creates a takeover that no budget limits, for a tool. */
+    public Takeover(ContainerStore store, Environment environment) {
+        this(store, environment, new TakeoverBudget(Long.MAX_VALUE).openAccount(0));
+    }
+
+    /** Creates a takeover that waits for {@code account}. The headers that it returns stay charged to that account. */
+    public Takeover(ContainerStore store, Environment environment, TakeoverBudget.Account account) {
+        this.account = account;
+        this.store = store;
+        this.environment = environment;
+        this.scheduler = environment.scheduler();
+        this.epochs = new EpochSearch(store, scheduler);
+    }
+
+    /**
+     * Seals an owner's own epoch in one round, which saves its successor two. Safe at any time: a slot that turns out to
+     * be occupied only makes the successor seal a later one.
+     *
+     * @param position the owner's epoch and its lowest uncommitted journal and log slots
+     */
+    public static void sealOwnEpoch(ContainerStore store, Scheduler scheduler, TakeoverHint position) {
+        var journalEnd = new JournalKey(store.containerId(), position.epoch(), position.journalOffset());
+        var logEnd = new LogKey(store.containerId(), position.epoch(), position.logOffset());
+        SystemChunkKey secondJournalSeal = journalEnd.withOffset(journalEnd.offset() + 1);
+        List<Map.Entry<SystemChunkKey, byte[]>> seals = List.of(
+                Map.entry(journalEnd, Envelope.encodeEndSeal(store.clusterId(), journalEnd)),
+                Map.entry(secondJournalSeal, Envelope.encodeSeal(store.clusterId(), secondJournalSeal)),
+                Map.entry(logEnd, Envelope.encodeEndSeal(store.clusterId(), logEnd)));
+        Parallel.forEach(
+                scheduler,
+                "self-seal",
+                seals.size(),
+                seals,
+                seal -> store.createObject(seal.getKey(), seal.getValue()));
+    }
+
+    /**
+     * Fences the latest epoch and claims the next. All of the result's live log is inherited.
+     *
+     * @throws FencedException if another contender claimed that epoch
+     * @throws CorruptObjectException if a needed object is damaged or lost
+     * @throws BucketBehindException if the store contradicts the evidence in {@code hint}; nothing is sealed then
+     * @throws IncompatibleStoreException if the latest epoch has an unsupported format version; nothing is sealed then
+     */
+    public RecoveredState claim(String ownerId, TakeoverHint hint) {
+        return account.runAdmitted(scheduler, () -> claimAfter(sealLatestEpoch(hint), ownerId, Duration.ZERO));
+    }
+
+    /**
+     * Like {@link #claim}, for a repair. For {@code duration}, by the store's clock, every claim of the next epoch except
+     * {@link #claimRebuilt} fails with a {@link CorruptObjectException}. Safety does not depend on that.
+     */
+    public RecoveredState claimReserved(String ownerId, Duration duration) {
+        return account.runAdmitted(scheduler, () -> claimAfter(sealLatestEpoch(TakeoverHint.NONE), ownerId, duration));
+    }
+
+    /**
+     * Claims the epoch of {@code snapshot}, which a repair has built. The caller has already occupied the {@link
+     * JournalState#SEAL_COUNT} journal slots from {@code previousJournalEnd} and the log slot {@code previousLogEnd}.
+     *
+     * @throws FencedException if another contender claimed that epoch
+     */
+    public void claimRebuilt(String ownerId, long previousJournalEnd, long previousLogEnd, JournalState snapshot) {
+        createRecord(new EpochRecord(ownerId, generateAttemptId(), previousJournalEnd, previousLogEnd, snapshot));
+    }
+
+    /** Returns null if the container has never had an owner. */
+    private @Nullable SealedEpoch sealLatestEpoch(TakeoverHint hint) {
+        EpochRecovery recovery = prefetched;
+        prefetched = null;
+        if (recovery != null && hint.epoch() <= recovery.getEpoch()) {
+            verifyEvidence(recovery, hint);
+            CompletableFuture<Boolean> latest = scheduler.fork(
+                    "epoch-confirm", () -> store.rereadOnFailure(() -> epochs.isLatest(recovery.getEpoch())));
+            recovery.scanToSeals(hint);
+            if (scheduler.await(latest)) {
+                return sealEpoch(recovery, hint);
+            }
+        }
+        return openLatestEpoch(hint).map(latest -> sealEpoch(latest, hint)).orElse(null);
+    }
+
+    /**
+     * Caches what a following {@link #claim} will read, while the owner still serves. Writes nothing.
+     *
+     * <p>If {@code position} is one that the owner has committed, this takes three rounds and probes nothing, since the
+     * claim verifies the end. If a slot is missing, it recovers read-only, so that a loss is reported before the handoff.
+     * Another call for the same epoch reads only what is new.
+     *
+     * @param onJournal receives a recent journal version as soon as one is known, and must not block
+     */
+    public void prefetch(TakeoverHint position, Consumer<JournalState> onJournal) {
+        Optional<RecoveredState> recovered = account.runAdmitted(
+                scheduler, () -> tryPrefetchBelow(position, onJournal) ? Optional.empty() : readCommitted(position));
+        recovered.ifPresent(state -> onJournal.accept(state.journal()));
+    }
+
+    private boolean tryPrefetchBelow(TakeoverHint position, Consumer<JournalState> onJournal) {
+        if (prefetched == null || prefetched.getEpoch() != position.epoch()) {
+            prefetched = store.rereadOnFailure(() -> epochs.readHinted(position))
+                    .map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord))
+                    .orElse(null);
+        }
+        if (prefetched != null) {
+            verifyEvidence(prefetched, position);
+        }
+        return prefetched != null && prefetched.tryReadBelow(position, onJournal);
+    }
+
+    /**
+     * Returns a committed state that includes every operation acknowledged before the call, or empty if the container has
+     * never had an owner. Writes nothing, so a live owner may later collect the chunks that the result references.
+     *
+     * <p>A following {@link #claim} reads only what was written since.
+     *
+     * @throws FencedException if every attempt was invalidated by a takeover or a checkpoint
+     * @throws CorruptObjectException if a needed object is damaged or lost
+     */
+    public Optional<RecoveredState> recoverReadOnly(TakeoverHint hint) {
+        return account.runAdmitted(scheduler, () -> readCommitted(hint));
+    }
+
+    /**
+     * Like {@link #recoverReadOnly}, and reads again for most of a second. Without seals, only 404s show where the
+     * epochs, the journal and the log end, and a single one may be wrong.
+     */
+    public Optional<RecoveredState> recoverReadOnlyWithRereads(TakeoverHint hint) {
+        Optional<RecoveredState> state = recoverReadOnly(hint);
+        for (Duration delay : END_REREAD_DELAYS) {
+            scheduler.sleep(delay);
+            if (state.map(this::hasObjectAtEnd).orElseGet(() -> store.isSuperseded(0))) {
+                state = recoverReadOnly(hint);
+            }
+        }
+        return state;
+    }
+
+    private boolean hasObjectAtEnd(RecoveredState state) {
+        JournalState journal = state.journal();
+        long logEnd = journal.logStart()
+                + state.getLogHeaders().stream()
+                        .filter(header -> header.key().epoch() == journal.epoch())
+                        .count();
+        return epochs.probeKeys(List.of(
+                        new EpochKey(store.containerId(), journal.epoch() + 1),
+                        new JournalKey(store.containerId(), journal.epoch(), journal.offset() + 1),
+                        new LogKey(store.containerId(), journal.epoch(), logEnd)))
+                .contains(true);
+    }
+
+    private Optional<RecoveredState> readCommitted(TakeoverHint hint) {
+        EpochRecovery recovery = prefetched;
+        if (recovery == null || hint.epoch() > recovery.getEpoch()) {
+            recovery = openLatestEpoch(hint).orElse(null);
+        } else {
+            verifyEvidence(recovery, hint);
+        }
+        for (int attempt = 1; recovery != null; attempt++) {
+            Optional<RecoveredState> state = tryReadCommitted(recovery, hint);
+            boolean superseded = store.isSuperseded(recovery.getEpoch());
+            if (state.isPresent() && !superseded) {
+                prefetched = recovery;
+                account.releaseHeadersExcept(state.get().journal()::isLiveLog);
+                return state;
+            }
+            if (attempt == MAX_READ_ONLY_ATTEMPTS) {
+                throw new FencedException(
+                        new EpochKey(store.containerId(), recovery.getEpoch()),
+                        "the container changed during each of " + attempt + " read-only recoveries");
+            }
+            if (superseded) {
+                recovery = openLatestEpoch(new TakeoverHint(recovery.getEpoch() + 1, 0, 0))
+                        .orElseThrow();
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the time in which the latest {@link #claim} scanned and sealed the previous epoch. */
+    public Duration getSealDuration() {
+        return sealDuration;
+    }
+
+    /** Returns the time in which the latest {@link #claim} created its epoch record. */
+    public Duration getClaimDuration() {
+        return claimDuration;
+    }
+
+    /** Returns the attempt id of the latest successful {@link #claim}. */
+    public UUID getAttemptId() {
+        return requireNonNull(confirmedAttemptId, "no epoch has been claimed");
+    }
+
+    private Optional<EpochRecovery> openLatestEpoch(TakeoverHint hint) {
+        Optional<EpochRecovery> latest = store.rereadOnFailure(() -> epochs.findLatest(hint))
+                .map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord));
+        latest.ifPresent(recovery -> recovery.tryApplyEvidence(hint));
+        return latest;
+    }
+
+    /** Checks {@code hint} for a {@code recovery} that was opened with an earlier one. */
+    private void verifyEvidence(EpochRecovery recovery, TakeoverHint hint) {
+        if (hint.isEvidence() && !recovery.tryApplyEvidence(hint)) {
+            var _ = store.rereadOnFailure(() -> epochs.readHinted(hint));
+        }
+    }
+
+    private SealedEpoch sealEpoch(EpochRecovery recovery, TakeoverHint hint) {
+        EpochRecord latest = recovery.getEpochRecord();
+        if (latest.reservedUntilMillis() != 0
+                && store.getTimeMillis(environment.clock()) < latest.reservedUntilMillis()) {
+            throw new CorruptObjectException(
+                    latest.getKey(),
+                    "a repair reserves the container until " + Instant.ofEpochMilli(latest.reservedUntilMillis()));
+        }
+        long startNanos = environment.clock().nanoTime();
+        SealedEpoch sealedEpoch = store.rereadOnFailure(() -> sealUnlessSuperseded(recovery, hint));
+        sealDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
+        return sealedEpoch;
+    }
+
+    private SealedEpoch sealUnlessSuperseded(EpochRecovery recovery, TakeoverHint hint) {
+        try {
+            return recovery.seal(hint);
+        } catch (CorruptObjectException exception) {
+            throwUnlessSuperseded(recovery, exception);
+            throw new FencedException(
+                    new EpochKey(store.containerId(), recovery.getEpoch() + 1),
+                    "another contender claimed the epoch and collected " + exception.getKey());
+        }
+    }
+
+    private Optional<RecoveredState> tryReadCommitted(EpochRecovery recovery, TakeoverHint hint) {
+        return store.rereadOnFailure(() -> {
+            try {
+                return recovery.tryReadCommitted(hint);
+            } catch (CorruptObjectException exception) {
+                throwUnlessSuperseded(recovery, exception);
+                return Optional.empty();
+            }
+        });
+    }
+
+    /** A later epoch collects its predecessor's objects, so an absence proves a loss only in the latest epoch. */
+    private void throwUnlessSuperseded(EpochRecovery recovery, CorruptObjectException exception) {
+        if (!exception.isMissing() || !store.isSuperseded(recovery.getEpoch())) {
+            throw exception;
+        }
+    }
+
+    private RecoveredState claimAfter(@Nullable SealedEpoch previous, String ownerId, Duration reservation) {
+        long timeMillis = store.getTimeMillis(environment.clock());
+        long reservedUntilMillis = reservation.isZero() ? 0 : timeMillis + reservation.toMillis();
+        if (previous == null) {
+            JournalState snapshot = JournalState.createInitial(store.containerId());
+            createRecord(
+                    new EpochRecord(ownerId, generateAttemptId(), 0, 0, snapshot).withReservation(reservedUntilMillis));
+            return new RecoveredState(snapshot, List.of());
+        }
+        RecoveredState state = previous.state();
+        JournalState snapshot = state.journal().startNextEpoch(previous.journalSeal(), previous.logSeal(), timeMillis);
+        var epochRecord = new EpochRecord(
+                ownerId,
+                generateAttemptId(),
+                previous.journalSeal().offset(),
+                previous.logSeal().offset(),
+                snapshot);
+        createRecord(epochRecord.withReservation(reservedUntilMillis));
+        account.releaseHeadersExcept(snapshot::isLiveLog);
+        return new RecoveredState(snapshot, state.liveLog(), state.logStart());
+    }
+
+    private void createRecord(EpochRecord epochRecord) {
+        long startNanos = environment.clock().nanoTime();
+        epochRecord.create(store);
+        confirmedAttemptId = epochRecord.attemptId();
+        claimDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
+    }
+
+    private UUID generateAttemptId() {
+        return new UUID(environment.random().nextLong(), environment.random().nextLong());
+    }
+}

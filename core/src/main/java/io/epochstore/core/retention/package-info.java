@@ -1,5 +1,0 @@
-/** Truncates segments by age or size, and removes the rows of idle writers. */
-@NullMarked
-package io.epochstore.core.retention;
-
-import org.jspecify.annotations.NullMarked;

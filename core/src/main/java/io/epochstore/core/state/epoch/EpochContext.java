@@ -1,0 +1,133 @@
+package io.epochstore.core.state.epoch;
+
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.SerialExecutor;
+import io.netty.buffer.ByteBufAllocator;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What all parts of one served epoch share. Thread-safe.
+ *
+ * @param environment its scheduler is cancelled when the epoch stops
+ * @param uncancellableScheduler for waiting on subtasks that borrow buffers from the waiting task
+ * @param executor confines the mutable state; an exception in an action goes to {@code failureHandler}
+ * @param failureHandler stops the epoch; callable from any thread, and ignored once the epoch has stopped
+ */
+public record EpochContext(
+        Environment environment,
+        Scheduler uncancellableScheduler,
+        ContainerStore store,
+        DamageRegistry damage,
+        long epoch,
+        SerialExecutor executor,
+        ByteBufAllocator allocator,
+        Consumer<Throwable> failureHandler) {
+    /** How often work that waits for a damaged object looks at {@link #damage}. */
+    public static final Duration DAMAGE_POLL_INTERVAL = Duration.ofMillis(500);
+
+    private static final Logger LOG = LoggerFactory.getLogger(EpochContext.class);
+
+    public Scheduler getScheduler() {
+        return environment.scheduler();
+    }
+
+    /** Starts a task whose failure stops the epoch. */
+    public void startTask(String name, Runnable task) {
+        Futures.addCallback(getScheduler().forkAction(name, task), _ -> {}, failureHandler);
+    }
+
+    /** Starts a task whose failure stops the epoch, and passes its result to {@code onResult} on the executor. */
+    public <T> void startTask(String name, Supplier<T> task, Consumer<T> onResult) {
+        executeAfter(getScheduler().fork(name, task), onResult);
+    }
+
+    /** Passes the value of {@code future} to {@code onResult} on the executor. Its failure stops the epoch. */
+    public <T> void executeAfter(CompletableFuture<T> future, Consumer<T> onResult) {
+        Futures.addCallback(future, result -> executor.execute(() -> onResult.accept(result)), failureHandler);
+    }
+
+    /** Blocks until a GET gets an answer, and throws {@link FencedException} if the next epoch exists. */
+    public void throwIfSuperseded() {
+        retryUntilReadable(
+                () -> {
+                    store.throwIfSuperseded(epoch);
+                    return epoch;
+                },
+                _ -> {});
+    }
+
+    /**
+     * Runs the blocking {@code query} on the latest version, and again on a later one if an object of the first has been
+     * collected. An object that the latest version still needs was collected by a successor, or else is lost.
+     */
+    public <V, T> T readLatest(Supplier<V> latestVersion, Function<V, T> query) {
+        return rereadOnFailure(() -> query.apply(latestVersion.get()));
+    }
+
+    /** See {@link ContainerStore#rereadAsOwner}. A failure is recorded in {@link #damage}. */
+    public <T> T rereadOnFailure(Supplier<T> read) {
+        return store.rereadAsOwner(epoch, read);
+    }
+
+    /**
+     * Repeats the blocking {@code read} until it succeeds, for work without which the epoch cannot continue. Ending the epoch
+     * would not help, since the next one needs the same object.
+     *
+     * @param onBlocked receives each failure whose object is then awaited
+     */
+    public <T> T retryUntilReadable(Supplier<T> read, Consumer<CorruptObjectException> onBlocked) {
+        while (true) {
+            try {
+                return rereadOnFailure(read);
+            } catch (CorruptObjectException failure) {
+                onBlocked.accept(failure);
+                do {
+                    getScheduler().sleep(DAMAGE_POLL_INTERVAL);
+                } while (damage.containsObject(failure.getKey()));
+            }
+        }
+    }
+
+    /** Returns {@code future} with its failure passed through {@link #translateFailure}. */
+    public <T> CompletableFuture<T> translateFailures(CompletableFuture<T> future) {
+        var translated = new CompletableFuture<T>();
+        Futures.addCallback(
+                future, translated::complete, cause -> translated.completeExceptionally(translateFailure(cause)));
+        return translated;
+    }
+
+    /** Returns the error for a query that failed with {@code cause}, which stops the epoch only if it proves fencing. */
+    public ContainerException translateFailure(Throwable cause) {
+        if (cause instanceof ContainerException rejection) {
+            return rejection;
+        }
+        if (cause instanceof CorruptObjectException failure) {
+            return DamageRegistry.toQueryError(failure);
+        }
+        if (cause instanceof FencedException) {
+            failureHandler.accept(cause);
+        } else if (!(cause instanceof CancellationException)) {
+            // A query reads only immutable snapshots, so it cannot have left the epoch's state inconsistent.
+            LOG.error("A request to container {} failed", store.containerId(), cause);
+            return new ContainerException(
+                    cause instanceof OutOfMemoryError ? ErrorCode.OVERLOADED : ErrorCode.INTERNAL, cause.toString());
+        }
+        return new ContainerException(
+                ErrorCode.NOT_OWNER,
+                "epoch " + epoch + " of container " + store.containerId() + " has stopped: " + cause);
+    }
+}

@@ -1,0 +1,145 @@
+package io.epochstore.core.state.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Range;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.log.LogHeader;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.metadata.Counter;
+import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.format.metadata.WriterRow;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Derives the rows that the log of a snapshot changes, for a checkpoint. Blocks on table reads; single use.
+ *
+ * <p>The rows can be a thousand times larger than their operations, so they are derived in pages of ascending keys.
+ */
+public final class ChangedRows {
+    /** The heap size of a row that is being derived, besides its name or logged offsets, for which the log is charged. */
+    private static final int ROW_BYTES = 256;
+
+    /** Receives the rows. Its methods may block. */
+    public interface Output {
+        /** Returns the batch for the next row. Its reads see all earlier rows. */
+        MetadataBatch prepareBatch();
+
+        /** Returns how much heap the rows of one page may take. */
+        long getMaxPageBytes();
+
+        /** Reports the size to which the current page has grown. */
+        void reserveMemory(long sizeBytes);
+    }
+
+    private final Snapshot snapshot;
+    private final List<LiveChunk> log;
+    private final Output output;
+    private final int maxPageSize;
+
+    private ChangedRows(Snapshot snapshot, Output output) {
+        this.snapshot = snapshot;
+        this.output = output;
+        log = snapshot.log();
+        maxPageSize = Math.clamp(output.getMaxPageBytes() / ROW_BYTES, 1, Integer.MAX_VALUE);
+    }
+
+    /** Writes the counter, suspect interval, name, pending mark, segment and writer rows. */
+    public static void writeRows(Snapshot snapshot, Output output) {
+        var rows = new ChangedRows(snapshot, output);
+        rows.writeCounters(output.prepareBatch());
+        rows.writeSuspectInterval(output.prepareBatch());
+        snapshot.log()
+                .forEach(chunk -> chunk.getHeader().getControlOperations().forEach(rows::writeNameAndPendingMark));
+        rows.writeSegments();
+        rows.writeWriters();
+    }
+
+    private void writeCounters(MetadataBatch batch) {
+        Snapshot.Counters counters = snapshot.loadCounters();
+        batch.putCounter(Counter.NEXT_SERIAL, counters.nextSerial());
+        batch.putCounter(Counter.LAST_COMMIT_TIME, counters.lastCommitTimeMillis());
+    }
+
+    /** Covers all early commit times with one interval, so that no table holds such a time without it. */
+    private void writeSuspectInterval(MetadataBatch batch) {
+        log.stream()
+                .map(chunk ->
+                        Range.closedOpen(chunk.getHeader().commitTimeMillis(), chunk.getEffectiveCommitTimeMillis()))
+                .filter(interval -> !interval.isEmpty())
+                .reduce(Range::span)
+                .ifPresent(interval -> batch.addSuspectInterval(interval.lowerEndpoint(), interval.upperEndpoint()));
+    }
+
+    private void writeNameAndPendingMark(LogOperation operation) {
+        MetadataBatch batch = output.prepareBatch();
+        switch (operation) {
+            case LogOperation.CreateSegment create -> batch.putSegmentName(create.name(), create.segmentId());
+            case LogOperation.TruncateSegment truncate -> batch.putPendingMark(truncate.segmentId());
+            case LogOperation.DeleteSegment delete -> {
+                batch.deleteSegmentName(delete.name());
+                batch.putPendingMark(delete.segmentId());
+            }
+            default -> {}
+        }
+    }
+
+    private void writeSegments() {
+        var page = new KeyPage<Long, Long>(maxPageSize, id -> id, this::reserveRows);
+        do {
+            log.forEach(chunk -> chunk.getHeader().segments().forEach(section -> page.visitKey(section.segmentId())));
+            Set<Long> segmentIds = page.getValues().keySet();
+            Map<Long, SegmentState> segments =
+                    snapshot.loadStoredSegments(segmentIds.stream().sorted().toList());
+            for (LiveChunk chunk : log) {
+                for (SegmentOperations section : chunk.getHeader().segments()) {
+                    if (segmentIds.contains(section.segmentId())) {
+                        Snapshot.replaySegment(section, segments);
+                    }
+                }
+            }
+            segments.values().forEach(segment -> output.prepareBatch().putSegment(segment.toRow()));
+        } while (page.advance());
+    }
+
+    /** Replays in log order: visiting the operations segment by segment would miss the processor's cache on each. */
+    private void writeWriters() {
+        var page =
+                new KeyPage<WriterKey, WriterRowBuilder>(maxPageSize, _ -> new WriterRowBuilder(), this::reserveRows);
+        do {
+            log.forEach(chunk -> replayWriters(chunk.getHeader(), page));
+            Map<WriterKey, WriterRowBuilder> writers = page.getValues();
+            snapshot.tables()
+                    .forEachWriter(
+                            writers.keySet(),
+                            (key, storedRow) -> writeWriter(key, requireNonNull(writers.get(key)), storedRow));
+        } while (page.advance());
+    }
+
+    private void writeWriter(WriterKey key, WriterRowBuilder writer, Optional<WriterRow> storedRow) {
+        if (!writer.isRemoved()) {
+            output.prepareBatch().putWriter(writer.build(key, storedRow));
+        } else if (storedRow.isPresent()) {
+            output.prepareBatch().deleteWriter(key);
+        }
+    }
+
+    private static void replayWriters(LogHeader header, KeyPage<WriterKey, WriterRowBuilder> page) {
+        header.forEachOperation(operation -> {
+            if (operation instanceof LogOperation.WriterOperation change) {
+                WriterRowBuilder writer = page.visitKey(change.getWriterKey());
+                if (writer != null) {
+                    writer.replay(change, header.commitTimeMillis());
+                }
+            }
+        });
+    }
+
+    private void reserveRows(int rowCount) {
+        output.reserveMemory((long) rowCount * ROW_BYTES);
+    }
+}

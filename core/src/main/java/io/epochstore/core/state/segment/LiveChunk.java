@@ -1,0 +1,104 @@
+package io.epochstore.core.state.segment;
+
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.log.LogChunk;
+import io.epochstore.core.format.log.LogHeader;
+import io.epochstore.core.format.log.StoredLogHeader;
+import io.epochstore.objectstore.ObjectStore;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A committed log chunk that no published checkpoint covers. An inherited or uploaded chunk has no bytes in memory. Thread-safe. */
+public final class LiveChunk {
+    /** How far a commit time may precede the store's time at the commit before it counts as early. */
+    public static final long COMMIT_TIME_TOLERANCE_MILLIS = 2000;
+
+    private final LogHeader header;
+    private final long storeTimeMillis;
+    // Guarded by this.
+    private long chargedBytes;
+    private @Nullable LogChunk content;
+
+    /** Creates an inherited chunk. */
+    public LiveChunk(StoredLogHeader stored) {
+        this.header = stored.header();
+        this.storeTimeMillis = stored.creationTimeMillis();
+    }
+
+    /**
+     * Takes ownership of {@code content}.
+     *
+     * @param storeTimeMillis the store's time, estimated after the response that confirmed the chunk
+     */
+    public LiveChunk(LogChunk content, long chargedBytes, long storeTimeMillis) {
+        this.header = content.header();
+        this.storeTimeMillis = storeTimeMillis;
+        this.chargedBytes = chargedBytes;
+        this.content = content;
+    }
+
+    public static long sumSizeBytes(List<LiveChunk> chunks) {
+        long sizeBytes = 0;
+        for (LiveChunk chunk : chunks) {
+            sizeBytes += chunk.header.sizeBytes();
+        }
+        return sizeBytes;
+    }
+
+    /** Returns the error for a read that found this chunk absent from the store. */
+    public CorruptObjectException newMissingException() {
+        return CorruptObjectException.forMissingObject(header.key(), "it is part of the live log");
+    }
+
+    public LogHeader getHeader() {
+        return header;
+    }
+
+    /**
+     * Returns the header's commit time, unless the store's clock shows it to be early: the writer's clocks stood still
+     * while its machine was suspended, or its PUT was delayed. It then returns an upper bound on the chunk's creation time.
+     */
+    public long getEffectiveCommitTimeMillis() {
+        return storeTimeMillis - header.commitTimeMillis() > COMMIT_TIME_TOLERANCE_MILLIS
+                ? storeTimeMillis + ObjectStore.TIME_RESOLUTION_MILLIS
+                : header.commitTimeMillis();
+    }
+
+    /** Returns what the chunk holds of the append budget. */
+    public synchronized long getChargedBytes() {
+        return chargedBytes;
+    }
+
+    public synchronized boolean hasContent() {
+        return content != null;
+    }
+
+    /** Returns a reference to the bytes, which the caller closes, or empty if they are not in memory. */
+    public synchronized Optional<LogChunk> retainContent() {
+        if (content != null) {
+            content.bytes().retain();
+        }
+        return Optional.ofNullable(content);
+    }
+
+    /** Releases the bytes. The header stays in memory and charged. */
+    void releaseContent(MemoryAccount account) {
+        account.release(dropContent(header.getPayloadBytes()));
+    }
+
+    void release(MemoryAccount account) {
+        account.release(dropContent(Long.MAX_VALUE));
+    }
+
+    /** Closes the content, and removes and returns up to {@code maxBytes} of the charge. */
+    private synchronized long dropContent(long maxBytes) {
+        if (content != null) {
+            content.close();
+            content = null;
+        }
+        long releasedBytes = Math.min(chargedBytes, maxBytes);
+        chargedBytes -= releasedBytes;
+        return releasedBytes;
+    }
+}

@@ -1,0 +1,97 @@
+package io.epochstore.core.state.segment;
+
+import com.google.common.base.Utf8;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.NameScope;
+import org.jspecify.annotations.Nullable;
+
+/** The argument and state checks that mutations and queries share. Each throws {@link ContainerException}. */
+public final class Rejections {
+    private Rejections() {}
+
+    static ContainerException newInvalidArgument(String message) {
+        return new ContainerException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+
+    public static void checkName(String name) {
+        if (name.isEmpty()) {
+            throw newInvalidArgument("name is empty");
+        }
+        checkNamePart("name", name);
+    }
+
+    /** Checks a name, a name prefix or a page bound. The messages omit the text, which may not be printable. */
+    public static void checkNamePart(String parameter, String text) {
+        if (text.codePoints()
+                .anyMatch(codePoint ->
+                        Character.isISOControl(codePoint) || Character.getType(codePoint) == Character.SURROGATE)) {
+            throw newInvalidArgument(parameter + " contains a control character or an unpaired surrogate");
+        }
+        int sizeBytes = Utf8.encodedLength(text);
+        if (sizeBytes > Limits.MAX_NAME_BYTES) {
+            throw newInvalidArgument(
+                    parameter + " has " + sizeBytes + " UTF-8 bytes; the limit is " + Limits.MAX_NAME_BYTES);
+        }
+    }
+
+    public static void checkAtLeast(String parameter, long value, long minimum) {
+        if (value < minimum) {
+            throw newInvalidArgument(parameter + " is " + value + "; the minimum is " + minimum);
+        }
+    }
+
+    public static void checkAtMost(String parameter, long value, long maximum) {
+        if (value > maximum) {
+            throw newInvalidArgument(parameter + " is " + value + "; the maximum is " + maximum);
+        }
+    }
+
+    public static SegmentState requireSegment(long segmentId, @Nullable SegmentState segment) {
+        if (segment == null || segment.isDeleted()) {
+            throw new ContainerException(ErrorCode.SEGMENT_NOT_FOUND, "segment " + segmentId + " does not exist");
+        }
+        return segment;
+    }
+
+    public static void checkAccess(String nameOrPrefix, NameScope scope) {
+        if (!scope.contains(nameOrPrefix)) {
+            throw newAccessDenied("'" + nameOrPrefix + "'");
+        }
+    }
+
+    static ContainerException newAccessDenied(String subject) {
+        return new ContainerException(
+                ErrorCode.ACCESS_DENIED, "no grant of the caller permits this request on " + subject);
+    }
+
+    public static ContainerException newVersionMismatch(String subject, long expectedVersion, long currentVersion) {
+        return new ContainerException(
+                ErrorCode.VERSION_MISMATCH,
+                subject + " has version " + currentVersion + "; the request states " + expectedVersion,
+                currentVersion);
+    }
+
+    public static void checkWithinLength(SegmentState segment, long offset) {
+        if (offset > segment.getLength()) {
+            throw new ContainerException(
+                    ErrorCode.OFFSET_OUT_OF_RANGE,
+                    "offset " + offset + " is above the length " + segment.getLength() + " of segment "
+                            + segment.getId(),
+                    segment.getLength());
+        }
+    }
+
+    public static void checkReadable(SegmentState segment, long offset) {
+        checkAtLeast("offset", offset, 0);
+        checkWithinLength(segment, offset);
+        if (offset < segment.getStartOffset()) {
+            throw new ContainerException(
+                    ErrorCode.OFFSET_TRUNCATED,
+                    "offset " + offset + " is below the start offset " + segment.getStartOffset() + " of segment "
+                            + segment.getId(),
+                    segment.getStartOffset());
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package io.epochstore.core.state.segment;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.log.LogHeader;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.metadata.Counter;
+import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.SegmentRow;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The container's state at one committed log position. Immutable and thread-safe; lookups block on table reads.
+ *
+ * <p>A lookup reads a row from the tables and replays the headers over it. Takeover therefore replays nothing, and
+ * queries, cache loads and checkpoints all derive rows in this one way.
+ *
+ * @param log the committed chunks that directly follow the checkpoint of {@code tables}, oldest first
+ */
+public record Snapshot(MetadataView tables, List<LiveChunk> log) {
+    public Snapshot {
+        log = List.copyOf(log);
+    }
+
+    /** The container-wide values that the log advances. */
+    public record Counters(long nextSerial, long lastCommitTimeMillis) {}
+
+    /** One segment's part of a live log chunk. */
+    public record Section(LiveChunk chunk, SegmentOperations operations) {}
+
+    /** Returns the sections of a segment, oldest first. */
+    public List<Section> findSections(long segmentId) {
+        List<Section> sections = new ArrayList<>();
+        for (LiveChunk chunk : log) {
+            chunk.getHeader().findSegment(segmentId).ifPresent(found -> sections.add(new Section(chunk, found)));
+        }
+        return sections;
+    }
+
+    /** Returns the segment, or throws {@code SEGMENT_NOT_FOUND}. */
+    public SegmentState requireSegment(long segmentId, NameScope scope) {
+        SegmentState segment = requireSegment(segmentId);
+        segment.checkAccess(scope);
+        return segment;
+    }
+
+    public SegmentState requireSegment(long segmentId) {
+        return Rejections.requireSegment(
+                segmentId, loadSegments(List.of(segmentId)).get(segmentId));
+    }
+
+    /** Returns those of the segments that have a row, deleted ones included. */
+    public Map<Long, SegmentState> loadSegments(List<Long> segmentIds) {
+        Map<Long, SegmentState> segments = loadStoredSegments(segmentIds);
+        for (long segmentId : segmentIds) {
+            findSections(segmentId).forEach(section -> replaySegment(section.operations(), segments));
+        }
+        return segments;
+    }
+
+    Map<Long, SegmentState> loadStoredSegments(List<Long> segmentIds) {
+        Map<Long, SegmentState> segments = new LinkedHashMap<>();
+        for (Optional<SegmentRow> found : tables.getSegments(segmentIds)) {
+            found.ifPresent(row -> segments.put(row.segmentId(), new SegmentState(row)));
+        }
+        return segments;
+    }
+
+    static void replaySegment(SegmentOperations section, Map<Long, SegmentState> segments) {
+        List<LogOperation> controls = section.getControlOperations();
+        if (!controls.isEmpty() && controls.getFirst() instanceof LogOperation.CreateSegment create) {
+            segments.put(section.segmentId(), new SegmentState(create));
+        }
+        SegmentState segment = segments.get(section.segmentId());
+        checkState(
+                segment != null,
+                "%s changes the unknown segment %s",
+                section.header().key(),
+                section.segmentId());
+        segment.replay(section);
+    }
+
+    /** Returns the existing segments that have one of the distinct {@code names}. */
+    public Map<String, SegmentState> loadSegmentsByName(List<String> names) {
+        Map<String, SegmentState> segments = new LinkedHashMap<>();
+        if (!names.isEmpty()) {
+            Map<String, Optional<Long>> changes = getNameChanges();
+            List<Optional<Long>> storedIds = tables.getSegmentIds(names);
+            List<Long> segmentIds = new ArrayList<>();
+            for (int index = 0; index < names.size(); index++) {
+                changes.getOrDefault(names.get(index), storedIds.get(index)).ifPresent(segmentIds::add);
+            }
+            loadSegments(segmentIds).values().forEach(segment -> segments.put(segment.getName(), segment));
+        }
+        return segments;
+    }
+
+    /** Returns the final segment id of each name that the log changes; empty if the name ends up free. */
+    public Map<String, Optional<Long>> getNameChanges() {
+        Map<String, Optional<Long>> changes = new LinkedHashMap<>();
+        for (LiveChunk chunk : log) {
+            for (LogOperation operation : chunk.getHeader().getControlOperations()) {
+                if (operation instanceof LogOperation.DeleteSegment delete) {
+                    changes.put(delete.name(), Optional.empty());
+                } else if (operation instanceof LogOperation.CreateSegment create) {
+                    changes.put(create.name(), Optional.of(create.segmentId()));
+                }
+            }
+        }
+        return changes;
+    }
+
+    /** Returns those of the writers that exist. */
+    public Map<WriterKey, WriterState> loadWriters(List<WriterKey> keys) {
+        Map<WriterKey, WriterState> writers = new LinkedHashMap<>();
+        keys.forEach(key -> writers.put(key, new WriterState()));
+        for (long segmentId : keys.stream().map(WriterKey::segmentId).distinct().toList()) {
+            for (Section section : findSections(segmentId)) {
+                for (LogOperation operation : section.operations().decodeOperations()) {
+                    if (operation instanceof LogOperation.WriterOperation change
+                            && writers.containsKey(change.getWriterKey())) {
+                        requireNonNull(writers.get(change.getWriterKey())).replay(change);
+                    }
+                }
+            }
+        }
+        tables.forEachWriter(
+                writers.keySet(), (key, row) -> row.ifPresent(requireNonNull(writers.get(key))::mergeStoredRow));
+        writers.values().removeIf(writer -> writer.getGeneration() == 0);
+        return writers;
+    }
+
+    public Counters loadCounters() {
+        long nextSerial = Math.max(1, tables.getCounter(Counter.NEXT_SERIAL));
+        long lastCommitTimeMillis = tables.getCounter(Counter.LAST_COMMIT_TIME);
+        for (LiveChunk chunk : log) {
+            LogHeader header = chunk.getHeader();
+            lastCommitTimeMillis = header.commitTimeMillis();
+            if (!header.segments().isEmpty()) {
+                nextSerial = Math.max(nextSerial, header.segments().getLast().segmentId() / Format.MAX_CONTAINERS + 1);
+            }
+            for (LogOperation operation : header.getControlOperations()) {
+                if (operation instanceof LogOperation.OpenWriter open) {
+                    nextSerial = Math.max(nextSerial, open.generation() + 1);
+                }
+            }
+        }
+        return new Counters(nextSerial, lastCommitTimeMillis);
+    }
+}

@@ -1,0 +1,105 @@
+package io.epochstore.core.state.segment;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.core.api.Limits;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.metadata.WriterRow;
+import java.util.OptionalLong;
+
+/**
+ * What decides a writer's next request. Serving and replay share the apply methods. Not thread-safe.
+ *
+ * <p>Its size is constant: the offsets of the retryable appends are only in the log and in the stored row.
+ *
+ * <p>Replay starts from an empty state, since operations carry their resulting values. The stored row is merged
+ * afterwards. It can be absent for a writer with earlier appends, because format 1 deleted the rows of idle writers.
+ */
+public final class WriterState {
+    private long generation;
+    /** Empty until the operation or row that holds the token of {@code generation} is applied. */
+    private OptionalLong openToken = OptionalLong.empty();
+
+    private long lastSequence;
+    private long appliedAppendCount;
+    /** The lowest sequence that the applied appends and the merged row allow to be retried. */
+    private long firstRetryableSequence = 1;
+
+    /** Whether a removal has superseded the stored row. */
+    private boolean storedRowRemoved;
+
+    public void applyOpen(LogOperation.OpenWriter open) {
+        continueFrom(open.generation(), open.lastSequence());
+        openToken = OptionalLong.of(open.openToken());
+    }
+
+    public void applyAppend(LogOperation.AppendData append) {
+        continueFrom(append.generation(), append.sequence() - 1);
+        lastSequence = append.sequence();
+        appliedAppendCount++;
+        int retryableCount =
+                Math.clamp(lastSequence - append.acknowledgedSequence(), 1, Limits.MAX_UNACKNOWLEDGED_APPENDS);
+        firstRetryableSequence = Math.max(firstRetryableSequence, lastSequence - retryableCount + 1);
+    }
+
+    /** Applies one of this writer's committed operations. */
+    void replay(LogOperation.WriterOperation operation) {
+        switch (operation) {
+            case LogOperation.AppendData append -> applyAppend(append);
+            case LogOperation.OpenWriter open -> applyOpen(open);
+            case LogOperation.RemoveWriter _ -> applyRemoval();
+        }
+    }
+
+    private void applyRemoval() {
+        generation = 0;
+        lastSequence = 0;
+        firstRetryableSequence = 1;
+        storedRowRemoved = true;
+    }
+
+    /** Completes this state with the {@code row} that precedes all operations applied so far. */
+    void mergeStoredRow(WriterRow row) {
+        if (storedRowRemoved) {
+            return;
+        }
+        if (generation == 0) {
+            generation = row.generation();
+            lastSequence = row.lastSequence();
+        }
+        checkState(
+                row.lastSequence() == lastSequence - appliedAppendCount,
+                "the log continues from sequence %s, but the stored row is %s",
+                lastSequence - appliedAppendCount,
+                row);
+        openToken = OptionalLong.of(openToken.orElse(row.openToken()));
+        firstRetryableSequence = Math.max(firstRetryableSequence, row.getFirstRetryableSequence());
+    }
+
+    private void continueFrom(long newGeneration, long previousSequence) {
+        checkState(
+                generation == 0 || previousSequence == lastSequence,
+                "operation continues from sequence %s, but lastSequence is %s",
+                previousSequence,
+                lastSequence);
+        generation = newGeneration;
+        lastSequence = previousSequence;
+    }
+
+    /** Returns 0 if the writer was never opened, or is removed. */
+    public long getGeneration() {
+        return generation;
+    }
+
+    public long getOpenToken() {
+        return openToken.orElse(0);
+    }
+
+    public long getLastSequence() {
+        return lastSequence;
+    }
+
+    public long getFirstRetryableSequence() {
+        return firstRetryableSequence;
+    }
+}

@@ -1,0 +1,183 @@
+package io.epochstore.core.tools.fsck;
+
+import static io.epochstore.core.tools.fsck.CheckContext.PAGE_SIZE;
+
+import com.google.common.math.LongMath;
+import io.epochstore.core.api.Damage;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.PackRow;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.tools.inspect.ContainerInspector;
+import io.epochstore.core.tools.inspect.RangeReader;
+import io.epochstore.core.tools.inspect.StoredRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Checks that extents cover each segment without a gap or overlap, and verifies the segment chunks that they reference. */
+final class ExtentCheck {
+    /**
+     * Consecutive extents of one version.
+     *
+     * @param startOffset the offset that the first extent must contain
+     * @param unlisted the packed extents that their pack's row does not list, and so does not keep alive
+     */
+    private record Page(long startOffset, long segmentLength, List<ExtentRow> extents, List<ExtentRow> unlisted) {}
+
+    private final CheckContext context;
+    private final ContainerInspector inspector;
+    private final List<ExtentRow> pendingChunks = new ArrayList<>();
+
+    ExtentCheck(CheckContext context) {
+        this.context = context;
+        this.inspector = context.inspector();
+    }
+
+    void verifySegments(List<FsckReport.Segment> segments) {
+        segments.forEach(this::verifySegment);
+        verifyPendingChunks();
+    }
+
+    private void verifySegment(FsckReport.Segment segment) {
+        List<Damage.DamagedRange> losses = new ArrayList<>();
+        verifyPages(segment.segmentId(), losses);
+        losses.stream()
+                .filter(range -> range.endOffset() > segment.startOffset())
+                .forEach(range -> context.findings()
+                        .addLostRange(FsckReport.LostRange.of(range, segment.name(), segment.startOffset())));
+    }
+
+    private void verifyPages(long segmentId, List<Damage.DamagedRange> losses) {
+        Optional<Page> next = readPage(
+                segmentId,
+                context.drawSample(context.options().historyRowFraction())
+                        ? 0
+                        : inspector.runQuery(version -> findLastHistoryOffset(version.metadata(), segmentId)));
+        while (next.isPresent()) {
+            Page page = next.get();
+            long endOffset = verifyContiguity(segmentId, page);
+            page.unlisted()
+                    .forEach(extent -> context.findings()
+                            .addProblem(
+                                    Problem.Type.CORRUPT,
+                                    extent.chunk().format(),
+                                    "its row does not list " + extent.getLocation()));
+            page.extents().stream()
+                    .filter(ExtentRow::isLost)
+                    .forEach(extent -> LostRanges.appendExtent(losses, extent));
+            page.extents().stream().filter(this::selectChunk).forEach(pendingChunks::add);
+            if (pendingChunks.size() >= PAGE_SIZE) {
+                verifyPendingChunks();
+            }
+            if (page.extents().size() < PAGE_SIZE) {
+                if (endOffset != page.segmentLength()) {
+                    context.findings().addGap(segmentId, "the extents end", page.segmentLength(), endOffset);
+                }
+                return;
+            }
+            next = readPage(segmentId, endOffset);
+        }
+    }
+
+    /** Bisects for the start of the last extent that precedes {@link FsckOptions#firstEpoch}; returns 0 if none does. */
+    private long findLastHistoryOffset(MetadataView metadata, long segmentId) {
+        Optional<SegmentRow> row = metadata.getSegment(segmentId);
+        long historyOffset = 0;
+        long lowOffset = row.map(SegmentRow::startOffset).orElse(0L);
+        long highOffset = row.map(SegmentRow::length).orElse(0L);
+        while (lowOffset < highOffset) {
+            long middleOffset = LongMath.mean(lowOffset, highOffset);
+            Optional<ExtentRow> history = metadata.findExtent(segmentId, middleOffset)
+                    .filter(extent -> extent.chunk().epoch() < context.options().firstEpoch());
+            if (history.isPresent()) {
+                historyOffset = history.get().startOffset();
+                lowOffset = history.get().getEndOffset();
+            } else {
+                highOffset = middleOffset;
+            }
+        }
+        return historyOffset;
+    }
+
+    /** Returns empty if the segment is deleted, or exists only in the live log. */
+    private Optional<Page> readPage(long segmentId, long offset) {
+        return inspector.runQuery(version -> {
+            MetadataView metadata = version.metadata();
+            return metadata.getSegment(segmentId)
+                    .filter(row -> !row.isDeleted())
+                    .map(row -> {
+                        long startOffset = Math.max(offset, row.startOffset());
+                        List<ExtentRow> extents = metadata.scanExtents(segmentId, startOffset)
+                                .limit(PAGE_SIZE)
+                                .toList();
+                        return new Page(
+                                startOffset,
+                                row.length(),
+                                extents,
+                                extents.stream()
+                                        .filter(extent -> isUnlisted(metadata, extent))
+                                        .toList());
+                    });
+        });
+    }
+
+    private static boolean isUnlisted(MetadataView metadata, ExtentRow extent) {
+        return extent.isPacked()
+                && extent.chunk() instanceof PackKey key
+                && metadata.getPack(key)
+                        .filter(pack -> pack.liveExtents().contains(PackRow.LiveExtent.of(extent)))
+                        .isEmpty();
+    }
+
+    /** Returns the offset at which {@code page} ends. */
+    private long verifyContiguity(long segmentId, Page page) {
+        // The first extent may start earlier: it may be partly truncated, or merged since the previous page.
+        long expectedOffset = page.extents().isEmpty()
+                ? page.startOffset()
+                : Math.min(page.startOffset(), page.extents().getFirst().startOffset());
+        for (ExtentRow extent : page.extents()) {
+            if (extent.startOffset() != expectedOffset) {
+                context.findings()
+                        .addGap(
+                                segmentId,
+                                "the extent in " + extent.chunk() + " starts",
+                                expectedOffset,
+                                extent.startOffset());
+            }
+            expectedOffset = extent.getEndOffset();
+        }
+        return expectedOffset;
+    }
+
+    private boolean selectChunk(ExtentRow extent) {
+        return !extent.isPacked()
+                && !extent.isLost()
+                && (extent.chunk().epoch() >= context.options().firstEpoch()
+                        || context.drawSample(extent.chunk(), context.options().historyFraction()));
+    }
+
+    private void verifyPendingChunks() {
+        context.verifyAll(
+                pendingChunks,
+                this::verifyExtent,
+                (version, extent) -> extent.chunk() instanceof LogKey key
+                        ? version.metadata().isReferenced(key)
+                        : version.metadata().isReferenced((SegmentChunkKey) extent.chunk()));
+        pendingChunks.clear();
+    }
+
+    private long verifyExtent(ExtentRow extent) {
+        if (extent.isInLog()) {
+            return new RangeReader(inspector.getStore(), context.environment().scheduler())
+                    .readBytes(new StoredRange.Damaged(extent), extent.startOffset(), extent.length())
+                    .length;
+        }
+        boolean includePayload =
+                context.drawSample(extent.chunk(), context.options().payloadFraction());
+        return context.chunks().verifyChunk(extent.chunk(), List.of(extent.getLocation()), includePayload);
+    }
+}

@@ -1,0 +1,75 @@
+package io.epochstore.core.tools.fsck;
+
+import io.epochstore.core.api.Damage;
+import io.epochstore.core.format.metadata.QuarantineRow;
+import java.util.List;
+
+/**
+ * The result of a check. On a live cluster the totals come from different instants.
+ *
+ * @param incompleteContainers containers whose damaged metadata ended their check early; the totals are then too low
+ * @param markedObjects keys that await deletion; some need not exist
+ * @param retainedBytes the bytes of all segments from their start offsets on, {@code lostBytes} included
+ * @param storedBytes the size of all listed objects; the next three components are parts of it
+ * @param lostRanges the retained ranges that a repair has recorded as lost; they are no problems
+ * @param quarantine the objects that a repair has quarantined and that can be released; they are no problems
+ * @param problems up to {@link #MAX_PROBLEMS_PER_TYPE} of each type; the counts are exact
+ * @param segments the segments that are not deleted, by container and id
+ */
+public record FsckReport(
+        long missingObjects,
+        long leakedObjects,
+        long corruptObjects,
+        long unknownObjects,
+        long gaps,
+        long incompleteContainers,
+        long markedObjects,
+        long markedBytes,
+        long retainedBytes,
+        long verifiedBytes,
+        long storedObjects,
+        long storedBytes,
+        long segmentChunkBytes,
+        long packBytes,
+        long logBytes,
+        long lostBytes,
+        List<LostRange> lostRanges,
+        List<QuarantinedObject> quarantine,
+        List<Problem> problems,
+        List<Segment> segments) {
+    public static final int MAX_PROBLEMS_PER_TYPE = 200;
+
+    /** A segment's committed range of offsets, the live log included. */
+    public record Segment(long segmentId, String name, long startOffset, long length) {}
+
+    /** Bytes of a segment, up to the exclusive {@code endOffset}, that were lost with the object {@code key}. */
+    public record LostRange(long segmentId, String name, long startOffset, long endOffset, String key) {
+        /** Returns the part of {@code range} from {@code segmentStartOffset} on. */
+        public static LostRange of(Damage.DamagedRange range, String name, long segmentStartOffset) {
+            return new LostRange(
+                    range.segmentId(),
+                    name,
+                    Math.max(segmentStartOffset, range.startOffset()),
+                    range.endOffset(),
+                    range.key());
+        }
+    }
+
+    /** An object that neither the audit nor the collector removes. */
+    public record QuarantinedObject(String key, String reason) {
+        public static QuarantinedObject of(QuarantineRow row) {
+            return new QuarantinedObject(row.key().format(), row.reason());
+        }
+    }
+
+    public FsckReport {
+        lostRanges = List.copyOf(lostRanges);
+        quarantine = List.copyOf(quarantine);
+        problems = List.copyOf(problems);
+        segments = List.copyOf(segments);
+    }
+
+    public boolean hasProblems() {
+        return !problems.isEmpty();
+    }
+}

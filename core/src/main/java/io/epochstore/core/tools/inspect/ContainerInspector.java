@@ -1,0 +1,122 @@
+package io.epochstore.core.tools.inspect;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.format.table.TableSettings;
+import io.epochstore.core.format.table.TableStore;
+import io.epochstore.core.recovery.RecoveredState;
+import io.epochstore.core.recovery.Takeover;
+import io.epochstore.core.state.segment.LiveChunk;
+import io.epochstore.core.state.segment.Snapshot;
+import io.epochstore.runtime.Environment;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Read-only access to a container that may have a live owner. One task uses it, except where a method says otherwise.
+ *
+ * <p>An owner deletes chunks that an older version references. A dropped reference never returns, so an absence is a
+ * loss exactly if a version recovered after the absence was observed still has the reference. For the same reason,
+ * checks read the tables in short queries that can move to a newer version.
+ */
+public final class ContainerInspector {
+    /** The size of the block cache that the inspectors of one process share. */
+    public static final long BLOCK_CACHE_BYTES = 64 << 20;
+
+    private static final int MAX_QUERY_ATTEMPTS = 32;
+
+    /** One journal version, with exactly its tables and its live log. */
+    public record Version(JournalState journal, MetadataView metadata, List<LiveChunk> liveLog) {
+        public boolean isLiveTable(String key) {
+            return journal.tables().stream()
+                    .anyMatch(table -> table.key().format().equals(key));
+        }
+
+        /** Returns the first free journal slot. */
+        public JournalKey getJournalEnd() {
+            return new JournalKey(journal.containerId(), journal.epoch(), journal.offset() + 1);
+        }
+
+        /** Returns the first free log slot. */
+        public LogKey getLogEnd() {
+            long chunkCount = liveLog.stream()
+                    .filter(chunk -> chunk.getHeader().key().epoch() == journal.epoch())
+                    .count();
+            return new LogKey(journal.containerId(), journal.epoch(), journal.logStart() + chunkCount);
+        }
+
+        Snapshot toSnapshot() {
+            return new Snapshot(metadata, liveLog);
+        }
+    }
+
+    private final ContainerStore store;
+
+    private final Takeover recovery;
+    private final TableStore tables;
+    private Version version;
+
+    /** Recovers the first version. Blocks. */
+    public ContainerInspector(ContainerStore store, Environment environment, BlockCache cache) {
+        this.store = store;
+
+        recovery = new Takeover(store, environment);
+        tables = new TableStore(store, environment.scheduler(), cache, TableSettings.DEFAULT);
+        version = toVersion(recovery.recoverReadOnlyWithRereads(TakeoverHint.NONE));
+    }
+
+    public ContainerStore getStore() {
+        return store;
+    }
+
+    public TableStore getTables() {
+        return tables;
+    }
+
+    public Version getVersion() {
+        return version;
+    }
+
+    /** Moves to a version that includes everything committed before this call. */
+    public void refreshVersion() {
+        version = toVersion(recovery.recoverReadOnly(TakeoverHint.NONE));
+    }
+
+    /** Runs {@code query}, which must have no side effects, and repeats it on a newer version if a table chunk was collected. */
+    public <T> T runQuery(Function<Version, T> query) {
+        for (int attempt = 0; attempt < MAX_QUERY_ATTEMPTS; attempt++) {
+            try {
+                return query.apply(version);
+            } catch (CorruptObjectException exception) {
+                if (!exception.isMissing() || !version.isLiveTable(exception.getKey())) {
+                    throw exception;
+                }
+                refreshVersion();
+                if (version.isLiveTable(exception.getKey())) {
+                    return store.rereadOnFailure(() -> query.apply(version));
+                }
+            }
+        }
+        throw new IllegalStateException(
+                "the tables of container %d were replaced during each of %d attempts to read them"
+                        .formatted(store.containerId(), MAX_QUERY_ATTEMPTS));
+    }
+
+    private Version toVersion(Optional<RecoveredState> recovered) {
+        // A container that has never had an owner is in epoch 0, which references nothing.
+        RecoveredState state = recovered.orElseGet(() -> new RecoveredState(
+                new JournalState(store.containerId(), 0, 0, List.of(), List.of(), 0, List.of(), List.of()), List.of()));
+        return new Version(
+                state.journal(),
+                new MetadataView(
+                        store.containerId(), tables.openView(state.journal().tables())),
+                state.liveLog().stream().map(LiveChunk::new).toList());
+    }
+}

@@ -1,0 +1,69 @@
+package io.epochstore.core.tools.inspect;
+
+import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.metadata.ExtentRow;
+
+/** A contiguous range of a segment in one object. */
+public sealed interface StoredRange {
+    ChunkKey getKey();
+
+    long getStartOffset();
+
+    long getEndOffset();
+
+    /** A range in a pack or segment chunk. */
+    record Checkpointed(ChunkExtent extent) implements StoredRange {
+        @Override
+        public ChunkKey getKey() {
+            return extent.chunk();
+        }
+
+        @Override
+        public long getStartOffset() {
+            return extent.startOffset();
+        }
+
+        @Override
+        public long getEndOffset() {
+            return extent.getEndOffset();
+        }
+    }
+
+    /** A range that is lost, or that only a damaged log chunk holds. */
+    record Damaged(ExtentRow extent) implements StoredRange {
+        @Override
+        public ChunkKey getKey() {
+            return extent.chunk();
+        }
+
+        @Override
+        public long getStartOffset() {
+            return extent.startOffset();
+        }
+
+        @Override
+        public long getEndOffset() {
+            return extent.getEndOffset();
+        }
+    }
+
+    /** A range in the live log. */
+    record Logged(SegmentOperations operations) implements StoredRange {
+        @Override
+        public ChunkKey getKey() {
+            return operations.header().key();
+        }
+
+        @Override
+        public long getStartOffset() {
+            return operations.startOffset();
+        }
+
+        @Override
+        public long getEndOffset() {
+            return operations.getEndOffset();
+        }
+    }
+}

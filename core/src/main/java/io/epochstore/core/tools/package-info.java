@@ -1,0 +1,5 @@
+/** Reading, checking and repairing a store without a node. */
+@NullMarked
+package io.epochstore.core.tools;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,137 @@
+package io.epochstore.core.tools.repair;
+
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.tools.fsck.Fsck;
+import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.core.tools.inspect.ContainerInspector;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.CreateResult;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The damage that a check finds in one container, together with that which the operator reports. Methods block. */
+final class Diagnosis {
+    private final RepairContext context;
+    private final ContainerStore store;
+    private final Map<ChunkKey, Problem> damage = new LinkedHashMap<>();
+
+    /** The keys that follow the recovered state. The store cannot show whether they were lost or never written. */
+    private final Set<ChunkKey> firstFreeKeys;
+
+    private final boolean complete;
+    private final boolean releasesQuarantine;
+    private boolean inconsistentRows;
+
+    Diagnosis(RepairContext context, Fsck check, RepairOptions options) {
+        this.context = context;
+        this.store = context.getStore();
+        FsckReport report = check.findDamage(context.getContainerId(), options.reportedKeys());
+        complete = report.incompleteContainers() == 0;
+        releasesQuarantine = options.releaseQuarantine() && !report.quarantine().isEmpty();
+        for (Problem problem : report.problems()) {
+            context.confirmDamage(problem.subject());
+            ChunkKey.parse(problem.subject())
+                    .ifPresentOrElse(key -> damage.put(key, problem), () -> inconsistentRows = true);
+        }
+        boolean reported = options.reportedKeys().stream().anyMatch(key -> key.containerId() == store.containerId());
+        firstFreeKeys = reported || !damage.isEmpty() ? findFirstFreeKeys() : Set.of();
+        options.reportedKeys().stream()
+                .filter(firstFreeKeys::contains)
+                .forEach(key -> damage.putIfAbsent(
+                        key, new Problem(Problem.Type.MISSING, key.format(), "the operator reported it")));
+    }
+
+    /** Returns whether the check reached every object. */
+    boolean isComplete() {
+        return complete;
+    }
+
+    boolean hasInconsistentRows() {
+        return inconsistentRows;
+    }
+
+    boolean needsRebuild() {
+        return !damage.isEmpty() || inconsistentRows || releasesQuarantine;
+    }
+
+    /** Returns false if an ordinary takeover could overlook a missing object, and record an end below it. */
+    boolean isTakeoverLossless() {
+        return damage.keySet().stream().noneMatch(firstFreeKeys::contains);
+    }
+
+    /** Returns the damaged log chunks of the latest epoch, whose owner may still have them in memory. */
+    Set<ChunkKey> findOwnedLogChunks() {
+        return damage.keySet().stream()
+                .filter(key -> key instanceof LogKey && !store.isSuperseded(key.epoch()))
+                .collect(Collectors.toSet());
+    }
+
+    void recordDamage() {
+        damage.forEach((key, problem) -> context.addDamage(
+                problem.type() == Problem.Type.MISSING
+                        ? CorruptObjectException.forMissingObject(key, problem.detail())
+                        : new CorruptObjectException(key, problem.detail())));
+    }
+
+    /** Creates each missing permanent seal again, which needs no new epoch, and returns the problems that this solves. */
+    List<Problem> createMissingSeals() {
+        List<Problem> solved = new ArrayList<>();
+        damage.forEach((key, problem) -> {
+            if (problem.type() == Problem.Type.MISSING
+                    && key instanceof SystemChunkKey slot
+                    && isPermanentSeal(slot)
+                    && tryCreateSeal(slot)) {
+                solved.add(problem);
+            }
+        });
+        damage.values().removeAll(solved);
+        return solved;
+    }
+
+    private boolean isPermanentSeal(SystemChunkKey key) {
+        return (key instanceof JournalKey || key instanceof LogKey)
+                && store.isSuperseded(key.epoch())
+                && context.readEpochRecord(key.epoch() + 1)
+                        .filter(successor -> successor.getPermanentSeals().contains(key))
+                        .isPresent();
+    }
+
+    /** Returns false if the fenced owner has written the slot first. */
+    private boolean tryCreateSeal(SystemChunkKey key) {
+        byte[] seal = Envelope.encodeSeal(store.clusterId(), key);
+        return context.isDryRun()
+                || store.createObject(key, seal) == CreateResult.CREATED
+                || store.objects()
+                        .readBytes(key.format(), ByteRange.all())
+                        .filter(stored -> Arrays.equals(stored, seal))
+                        .isPresent();
+    }
+
+    private Set<ChunkKey> findFirstFreeKeys() {
+        try {
+            ContainerInspector.Version version =
+                    new ContainerInspector(store, context.getEnvironment(), new BlockCache(0)).getVersion();
+            var nextRecord = new EpochKey(store.containerId(), version.journal().epoch() + 1);
+            return nextRecord.epoch() == Format.FIRST_EPOCH
+                    ? Set.of(nextRecord)
+                    : Set.of(nextRecord, version.getJournalEnd(), version.getLogEnd());
+        } catch (CorruptObjectException unrecoverable) {
+            return Set.of();
+        }
+    }
+}

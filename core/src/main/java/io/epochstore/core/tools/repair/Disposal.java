@@ -1,0 +1,155 @@
+package io.epochstore.core.tools.repair;
+
+import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.format.metadata.PackRow;
+import io.epochstore.core.format.metadata.QuarantineRow;
+import io.epochstore.core.format.metadata.Table;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Decides for each object that the repaired tables do not reference whether it is marked or quarantined. A surviving mark
+ * always stays, since a paused owner may still act on it. Queries are thread-safe while nothing is changed.
+ */
+final class Disposal {
+    private final RepairContext context;
+    private final JournalSalvage journal;
+    private final TableSalvage tables;
+    private final SurvivingRows rows;
+    private final Inventory inventory;
+    private final Set<ChunkKey> unpublishedIntents;
+    private final Set<ChunkKey> discardedKeys = new LinkedHashSet<>();
+    private final Map<ChunkKey, QuarantineRow> quarantine = new LinkedHashMap<>();
+    private final Map<ChunkKey, QuarantineRow> added = new LinkedHashMap<>();
+    private final Set<ChunkKey> releasedKeys = new HashSet<>();
+    private final Map<PackKey, List<PackRow.LiveExtent>> liveExtentsByPack = new LinkedHashMap<>();
+
+    Disposal(
+            RepairContext context,
+            JournalSalvage journal,
+            TableSalvage tables,
+            SurvivingRows rows,
+            Inventory inventory) {
+
+        this.context = context;
+        this.journal = journal;
+        this.tables = tables;
+        this.rows = rows;
+        this.inventory = inventory;
+        unpublishedIntents =
+                journal.findLostKey().isEmpty() ? Set.copyOf(journal.getState().intents()) : Set.of();
+        rows.getQuarantine().forEach(row -> quarantine.put(row.key(), row));
+    }
+
+    /** Returns whether surviving metadata shows that no row references {@code key}. */
+    boolean isDead(ChunkKey key) {
+        return isMarked(key)
+                || inventory.isAbandoned(key)
+                || unpublishedIntents.contains(key)
+                || quarantine.containsKey(key);
+    }
+
+    /** Like {@link #isDead(ChunkKey)}, for an extent that no exact row references. */
+    boolean isDead(ChunkExtent extent) {
+        PackRow pack = extent.chunk() instanceof PackKey key ? rows.getPacks().get(key) : null;
+        return isDead(extent.chunk())
+                || (tables.isOrdered()
+                        && tables.findLossCause(Table.EXTENTS.encodeKey(extent.segmentId(), extent.getEndOffset()))
+                                .isEmpty())
+                || (pack != null
+                        && !pack.liveExtents()
+                                .contains(new PackRow.LiveExtent(
+                                        extent.segmentId(), extent.startOffset(), extent.length())));
+    }
+
+    boolean isQuarantined(ChunkKey key) {
+        return quarantine.containsKey(key);
+    }
+
+    void addReference(ExtentRow extent) {
+        if (extent.isPacked()) {
+            liveExtentsByPack
+                    .computeIfAbsent((PackKey) extent.chunk(), _ -> new ArrayList<>())
+                    .add(PackRow.LiveExtent.of(extent));
+        }
+    }
+
+    /** Marks {@code key}, whose content is obsolete or has been copied, unless it is damaged or quarantined. */
+    void discardObject(ChunkKey key) {
+        if (!isMarked(key)) {
+            discardedKeys.add(key);
+        }
+    }
+
+    void quarantineObject(ChunkKey key, String reason) {
+        if (!isMarked(key)) {
+            added.putIfAbsent(key, new QuarantineRow(key, /* permanent= */ false, reason));
+        }
+    }
+
+    void keepPermanently(ChunkKey key, String reason) {
+        if (!isMarked(key)) {
+            added.put(key, new QuarantineRow(key, /* permanent= */ true, reason));
+        }
+    }
+
+    /** Marks the objects that earlier repairs quarantined, except the permanent ones, and returns them. */
+    List<ChunkKey> releaseQuarantine() {
+        List<ChunkKey> released = quarantine.values().stream()
+                .filter(row -> !row.permanent())
+                .map(QuarantineRow::key)
+                .toList();
+        released.forEach(quarantine::remove);
+        releasedKeys.addAll(released);
+        discardedKeys.addAll(released);
+        return released;
+    }
+
+    /** Writes the pack, garbage and quarantine rows, after all extents. Returns the new quarantine rows. */
+    List<QuarantineRow> writeRows(MetadataBatch output) {
+        long timeMillis = context.getTimeMillis();
+        liveExtentsByPack.forEach((key, extents) -> {
+            PackRow stored = rows.getPacks()
+                    .getOrDefault(key, new PackRow(key, (int) inventory.getSizeBytes(key), timeMillis, extents));
+            output.putPack(new PackRow(key, stored.sizeBytes(), stored.createTimeMillis(), extents));
+        });
+        Stream.concat(
+                        rows.getPacks().values().stream()
+                                .filter(pack -> pack.getLiveBytes() > 0)
+                                .map(PackRow::key),
+                        inventory.streamKeys(PackKey.class))
+                .forEach(this::discardObject);
+        context.getDamage().forEach((key, failure) -> {
+            // A missing object is included, so that the audit does not delete it if the store returns it later.
+            if (!releasedKeys.contains(key)) {
+                quarantineObject(key, failure.isMissing() ? "it was missing" : "it is corrupt");
+            }
+        });
+        added.keySet().removeIf(key -> quarantine.containsKey(key) || isLivePack(key));
+        quarantine.putAll(added);
+        quarantine.values().forEach(output::putQuarantine);
+        rows.getGarbage().values().forEach(row -> output.addGarbage(row.key(), row.sizeBytes(), row.markTimeMillis()));
+        discardedKeys.stream()
+                .filter(key -> !quarantine.containsKey(key) && !isLivePack(key))
+                .forEach(key -> output.addGarbage(key, inventory.getSizeBytes(key), timeMillis));
+        return List.copyOf(added.values());
+    }
+
+    private boolean isLivePack(ChunkKey key) {
+        return key instanceof PackKey pack && liveExtentsByPack.containsKey(pack);
+    }
+
+    private boolean isMarked(ChunkKey key) {
+        return rows.getGarbage().containsKey(key) || journal.isMarked(key);
+    }
+}

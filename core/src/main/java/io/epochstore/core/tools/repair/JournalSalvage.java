@@ -1,0 +1,263 @@
+package io.epochstore.core.tools.repair;
+
+import com.google.common.collect.Lists;
+import io.epochstore.core.format.journal.GarbageRange;
+import io.epochstore.core.format.journal.JournalEdit;
+import io.epochstore.core.format.journal.JournalRecord;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.journal.LogRange;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.log.StoredLogHeader;
+import io.epochstore.core.recovery.EpochRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Seals the journal of the latest epoch, and replays the records that survive. Not thread-safe.
+ *
+ * <p>A journal record holds no user data: it only says which table and log chunks are live. After a loss, the result
+ * therefore names more chunks than were live, and never fewer.
+ */
+final class JournalSalvage {
+    private final RepairContext context;
+    private final long epoch;
+    private final SurvivingSlots<JournalRecord> slots;
+    private final long endOffset;
+
+    /** Chunks that a surviving edit shows to be marked, although the record that added or marked them may be lost. */
+    private final List<GarbageRange> removedRanges = new ArrayList<>();
+
+    /** The table chunks that the first lost record can have published, since their intents were pending. */
+    private final Set<ChunkKey> intentsAtLoss = new HashSet<>();
+
+    private final List<ChunkKey> lostKeys = new ArrayList<>();
+    private final List<ChunkKey> undecidedLogKeys = new ArrayList<>();
+    private JournalState state;
+
+    /** Table chunks from this epoch on may be live although no surviving record names them. */
+    private long firstUnrecordedEpoch = Long.MAX_VALUE;
+
+    private boolean inheritedLogExact = true;
+    private boolean logStartExact = true;
+
+    /** Blocks. Afterwards the owner of {@code epoch} can mark nothing more. */
+    JournalSalvage(RepairContext context, long epoch) {
+        this.context = context;
+        this.epoch = epoch;
+        slots = SurvivingSlots.listJournal(context, epoch);
+        endOffset = sealJournal();
+        state = findLatestSnapshot()
+                .or(() -> context.readEpochRecord(epoch).map(EpochRecord::snapshot))
+                .orElseGet(this::reconstructFirstVersion);
+        LongStream.range(state.offset() + 1, endOffset).forEach(this::replaySlot);
+    }
+
+    /** Returns the highest epoch that has a record or a slot, or 0. Blocks. */
+    static long findLatestEpoch(RepairContext context) {
+        int containerId = context.getContainerId();
+        var latest = new AtomicLong();
+        ObjLongConsumer<ChunkKey> raiseEpoch = (key, _) -> latest.accumulateAndGet(key.epoch(), Math::max);
+        context.listSiblingKeys(new EpochKey(containerId, 0), raiseEpoch);
+        context.getDamage().keySet().stream()
+                .filter(EpochKey.class::isInstance)
+                .forEach(key -> raiseEpoch.accept(key, 0));
+        long epoch;
+        do {
+            epoch = latest.get();
+            context.listSiblingKeys(new JournalKey(containerId, epoch + 1, 0), raiseEpoch);
+            context.listSiblingKeys(new LogKey(containerId, epoch + 1, 0), raiseEpoch);
+        } while (latest.get() > epoch);
+        return epoch;
+    }
+
+    /** Returns the last version. Its offset has no meaning. */
+    JournalState getState() {
+        return state;
+    }
+
+    SurvivingSlots<JournalRecord> getSlots() {
+        return slots;
+    }
+
+    /** Returns the slot of the first permanent seal. */
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    /** Returns a lost record that the replay needed. */
+    Optional<ChunkKey> findLostKey() {
+        return lostKeys.stream().findFirst();
+    }
+
+    /** Returns whether every log slot of {@code logEpoch} that the state calls live is known not to be checkpointed. */
+    boolean isLogStartExact(long logEpoch) {
+        return logEpoch == epoch ? logStartExact : inheritedLogExact;
+    }
+
+    /** Returns the log chunks above an end that was derived from the seals, because its record is lost. */
+    List<ChunkKey> getUndecidedLogKeys() {
+        return undecidedLogKeys;
+    }
+
+    boolean isMarked(ChunkKey key) {
+        return state.isMarked(key) || removedRanges.stream().anyMatch(range -> range.contains(key));
+    }
+
+    /** Returns the marked pack and segment chunks. */
+    Stream<ChunkKey> streamMarkedDataChunks() {
+        return Stream.concat(state.garbage().stream(), removedRanges.stream())
+                .filter(range -> range.firstKey() instanceof PackKey || range.firstKey() instanceof SegmentChunkKey)
+                .flatMap(GarbageRange::streamKeys);
+    }
+
+    /** Returns whether a lost record can have published {@code key}, which is not among the state's tables. */
+    boolean mayBePublished(TableKey key) {
+        return !isMarked(key) && (intentsAtLoss.contains(key) || key.epoch() >= firstUnrecordedEpoch);
+    }
+
+    private long sealJournal() {
+        for (List<Long> offsets :
+                Lists.partition(List.copyOf(slots.getStoredOffsets().reversed()), Format.SNAPSHOT_INTERVAL)) {
+            if (offsets.getFirst() >= slots.getTailOffset()) {
+                slots.readSlots(offsets);
+            }
+        }
+        long offset;
+        do {
+            offset = Math.max(JournalState.FIRST_SLOT, slots.getTailOffset());
+        } while (!LongStream.range(offset, offset + JournalState.SEAL_COUNT).allMatch(slots::trySeal));
+        return offset;
+    }
+
+    private Optional<JournalState> findLatestSnapshot() {
+        long limitOffset = endOffset;
+        while (limitOffset > JournalState.FIRST_SLOT) {
+            long offset = (limitOffset - 1) / Format.SNAPSHOT_INTERVAL * Format.SNAPSHOT_INTERVAL;
+            slots.readCommittedSlots(Math.max(JournalState.FIRST_SLOT, offset), limitOffset);
+            if (slots.findContent(offset).orElse(null) instanceof JournalRecord.Snapshot(JournalState snapshot)) {
+                return Optional.of(snapshot);
+            }
+            limitOffset = offset;
+        }
+        return Optional.empty();
+    }
+
+    /** Extends the latest intact epoch record by the committed log of each epoch since. */
+    private JournalState reconstructFirstVersion() {
+        JournalState initial = JournalState.createInitial(context.getContainerId());
+        if (epoch == Format.FIRST_EPOCH) {
+            return initial;
+        }
+        JournalState base = LongStream.iterate(
+                        epoch - 1, earlier -> earlier > Format.FIRST_EPOCH, earlier -> earlier - 1)
+                .mapToObj(context::readEpochRecord)
+                .flatMap(Optional::stream)
+                .map(EpochRecord::snapshot)
+                .findFirst()
+                .orElse(initial);
+        List<LogRange> inheritedLog = new ArrayList<>(base.inheritedLog());
+        LongStream.range(base.epoch(), epoch)
+                .forEach(fenced -> findCommittedLog(fenced).ifPresent(inheritedLog::add));
+        lostKeys.add(new EpochKey(context.getContainerId(), epoch));
+        firstUnrecordedEpoch = base.epoch();
+        inheritedLogExact = false;
+        return new JournalState(
+                base.containerId(), epoch, 0, base.tables(), inheritedLog, 0, List.of(), base.garbage());
+    }
+
+    /** The log ends at its lowest seal, except one that a slow contender put in a slot that was committed and collected. */
+    private Optional<LogRange> findCommittedLog(long fencedEpoch) {
+        SurvivingSlots<StoredLogHeader> log = SurvivingSlots.listLog(context, fencedEpoch);
+        log.readSlots(log.getStoredOffsets());
+        long logEnd = Objects.requireNonNullElse(log.getSeals().ceiling(log.getProvenOffset()), log.getTailOffset());
+        log.getStoredOffsets().tailSet(logEnd).stream()
+                .filter(log::isWritten)
+                .map(log::getKey)
+                .forEach(undecidedLogKeys::add);
+        return log.getStoredOffsets().headSet(logEnd).stream()
+                .filter(offset -> log.isWritten(offset) && offset >= logEnd - LogSalvage.MAX_LIVE_SLOTS)
+                .findFirst()
+                .map(offset -> new LogRange(fencedEpoch, offset, logEnd));
+    }
+
+    private void replaySlot(long offset) {
+        if (slots.findContent(offset).orElse(null) instanceof JournalRecord.Delta delta
+                && !context.isDamaged(slots.getKey(offset))) {
+            delta.edits().forEach(edit -> replayEdit(edit, delta.timeMillis()));
+            return;
+        }
+        if (!lostKeys.isEmpty()) {
+            firstUnrecordedEpoch = Math.min(firstUnrecordedEpoch, epoch);
+        }
+        lostKeys.add(slots.getKey(offset));
+        intentsAtLoss.addAll(state.intents());
+        inheritedLogExact = false;
+        logStartExact = false;
+    }
+
+    private void replayEdit(JournalEdit edit, long timeMillis) {
+        switch (edit) {
+            case JournalEdit.AddIntent _, JournalEdit.PublishIntent _ -> tryApplyEdit(edit, timeMillis);
+            case JournalEdit.AbandonIntent(ChunkKey key) -> {
+                removedRanges.add(new GarbageRange(key, 1, 0, timeMillis));
+                tryApplyEdit(edit, timeMillis);
+            }
+            case JournalEdit.RemoveGarbage(ChunkKey firstKey, long count) -> {
+                // A checkpoint also removes the mark of a damaged log chunk that it keeps.
+                if (!(firstKey instanceof LogKey)) {
+                    removedRanges.add(new GarbageRange(firstKey, count, 0, timeMillis));
+                }
+                tryApplyEdit(edit, timeMillis);
+            }
+            case JournalEdit.ReplaceTables replacement -> replaceTables(replacement, timeMillis);
+            case JournalEdit.AdvanceLog _ -> {
+                if (tryApplyEdit(edit, timeMillis)) {
+                    inheritedLogExact = true;
+                    logStartExact = true;
+                }
+            }
+        }
+    }
+
+    private void replaceTables(JournalEdit.ReplaceTables replacement, long timeMillis) {
+        List<TableKey> liveKeys = Lists.transform(state.tables(), TableChunkDescriptor::key);
+        replacement.removed().stream()
+                .filter(key -> replacement.added().stream()
+                        .noneMatch(table -> table.key().equals(key)))
+                .forEach(key -> removedRanges.add(new GarbageRange(key, 1, 0, timeMillis)));
+        replacement.added().forEach(table -> tryApplyEdit(new JournalEdit.AddIntent(table.key()), timeMillis));
+        tryApplyEdit(
+                new JournalEdit.ReplaceTables(
+                        replacement.removed().stream()
+                                .filter(liveKeys::contains)
+                                .toList(),
+                        replacement.added()),
+                timeMillis);
+    }
+
+    /** Returns false for an edit that depends on one in a lost record. */
+    private boolean tryApplyEdit(JournalEdit edit, long timeMillis) {
+        try {
+            state = state.applyEdits(List.of(edit), timeMillis);
+            return true;
+        } catch (IllegalArgumentException inapplicable) {
+            return false;
+        }
+    }
+}

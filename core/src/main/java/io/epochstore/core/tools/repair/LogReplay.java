@@ -1,0 +1,127 @@
+package io.epochstore.core.tools.repair;
+
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.metadata.MetadataBatch;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Applies the surviving live log to the drafts of segments and writers. Not thread-safe; single use. */
+final class LogReplay {
+    private final RepairContext context;
+    private final SegmentDrafts segments;
+    private final WriterDrafts writers;
+    private final MetadataBatch output;
+    private final List<LogKey> uncommittedKeys = new ArrayList<>();
+    private long nextSerial;
+    private long lastCommitTimeMillis;
+
+    LogReplay(RepairContext context, SegmentDrafts segments, WriterDrafts writers, MetadataBatch output) {
+        this.context = context;
+        this.segments = segments;
+        this.writers = writers;
+        this.output = output;
+    }
+
+    void replayLog(LogSalvage log, SurvivingRows rows) {
+        nextSerial = rows.getNextSerial();
+        lastCommitTimeMillis = rows.getLastCommitTimeMillis();
+        boolean mayBeUncommitted = false;
+        for (LogSalvage.Entry entry : log.selectReplaySuffix(lastCommitTimeMillis)) {
+            switch (entry) {
+                case LogSalvage.Lost(SystemChunkKey key) -> addLostChunk(key);
+                case LogSalvage.Vacant(SystemChunkKey key, boolean committed) when committed -> addLostChunk(key);
+                case LogSalvage.Vacant _ -> mayBeUncommitted = true;
+                case LogSalvage.Intact chunk -> {
+                    if (!uncommittedKeys.isEmpty()
+                            || (mayBeUncommitted
+                                    && !chunk.header().segments().stream().allMatch(this::isContinuation))) {
+                        uncommittedKeys.add(chunk.header().key());
+                    } else {
+                        replayChunk(chunk);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Returns the chunks that depend on a slot that no checkpoint covers and that was never written. */
+    List<LogKey> getUncommittedKeys() {
+        return uncommittedKeys;
+    }
+
+    long getNextSerial() {
+        return nextSerial;
+    }
+
+    long getLastCommitTimeMillis() {
+        return lastCommitTimeMillis;
+    }
+
+    private void addLostChunk(SystemChunkKey key) {
+        context.addDamage(CorruptObjectException.forMissingObject(key, "it is in the live log"));
+        segments.addLostLogChunk(key);
+        writers.addLostLogChunk();
+    }
+
+    private void replayChunk(LogSalvage.Intact chunk) {
+        long commitTimeMillis = chunk.header().commitTimeMillis();
+        lastCommitTimeMillis = Math.max(lastCommitTimeMillis, commitTimeMillis);
+        if (chunk.effectiveTimeMillis() > commitTimeMillis) {
+            output.addSuspectInterval(commitTimeMillis, chunk.effectiveTimeMillis());
+        }
+        chunk.header()
+                .segments()
+                .forEach(section -> segments.requireSegment(section.segmentId()).replaySection(section));
+        chunk.header().forEachOperation(operation -> {
+            if (operation instanceof LogOperation.WriterOperation change) {
+                writers.replayOperation(change, commitTimeMillis);
+            }
+            if (operation instanceof LogOperation.OpenWriter open) {
+                nextSerial = Math.max(nextSerial, open.generation() + 1);
+            }
+        });
+    }
+
+    /**
+     * Returns whether {@code section} needs no operation that the drafts lack. It is then safe to apply even if it was
+     * never acknowledged, since its outcome was unknown to its client.
+     */
+    private boolean isContinuation(SegmentOperations section) {
+        List<LogOperation> operations = section.decodeOperations();
+        Optional<SegmentDraft> segment = segments.findSegment(section.segmentId());
+        if (segment.isEmpty()) {
+            return operations.getFirst() instanceof LogOperation.CreateSegment
+                    || section.segmentId() / Format.MAX_CONTAINERS < nextSerial;
+        }
+        long length = segment.get().getLength();
+        Set<WriterKey> appendingWriters = new HashSet<>();
+        for (LogOperation operation : operations) {
+            boolean continues = switch (operation) {
+                case LogOperation.AppendData append -> {
+                    appendingWriters.add(append.getWriterKey());
+                    yield section.startOffset() <= length;
+                }
+                case LogOperation.OpenWriter open ->
+                    open.generation() < nextSerial
+                            || appendingWriters.contains(open.getWriterKey())
+                            || !writers.skipsSequence(open);
+                case LogOperation.TruncateSegment truncate ->
+                    truncate.startOffset() <= Math.max(length, section.getEndOffset());
+                default -> true;
+            };
+            if (!continues) {
+                return segment.get().isDeleted();
+            }
+        }
+        return true;
+    }
+}

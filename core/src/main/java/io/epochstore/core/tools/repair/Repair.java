@@ -1,0 +1,87 @@
+package io.epochstore.core.tools.repair;
+
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.tools.fsck.Fsck;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Parallel;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+
+/**
+ * Makes damaged containers serve again, at the cost of what only the damaged objects held.
+ *
+ * <p>A repair is a contender like any other: it seals the latest epoch, and commits by creating the next epoch's record.
+ * Until then it leaves only seals and orphans, so it may be interrupted, and may race with nodes and other repairs. It
+ * deletes nothing, and writes nothing to an intact container.
+ */
+public final class Repair {
+    private static final int MAX_CONCURRENT_CONTAINERS = 4;
+
+    private final ObjectStore objects;
+    private final ClusterRecord cluster;
+    private final Environment environment;
+    private final RepairOptions options;
+    private final ToIntFunction<String> containerOfName;
+    private final RepairProgress progress = new RepairProgress();
+
+    /** Creates a repair of {@code objects}, which must retry transient failures. */
+    public Repair(
+            ObjectStore objects,
+            ClusterRecord cluster,
+            Environment environment,
+            RepairOptions options,
+            ToIntFunction<String> containerOfName) {
+        this.objects = objects;
+        this.cluster = cluster;
+        this.environment = environment;
+        this.options = options;
+        this.containerOfName = containerOfName;
+    }
+
+    /**
+     * Checks {@code containerIds} and repairs the damaged ones. Blocks. A failure in one container is thrown after the
+     * others have finished.
+     *
+     * @param onReport called by any task, directly after each commit; a container with several kinds of damage may need several
+     */
+    public void repairContainers(List<Integer> containerIds, Consumer<RepairReport> onReport) {
+        Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
+        Parallel.forEach(
+                environment.scheduler(), "repair-container", MAX_CONCURRENT_CONTAINERS, containerIds, containerId -> {
+                    try {
+                        new ContainerRepair(() -> createContext(containerId), this::createCheck, options, onReport)
+                                .repairContainer();
+                    } catch (RuntimeException failure) {
+                        failures.add(failure);
+                    }
+                    progress.finishedContainers.incrementAndGet();
+                });
+        if (!failures.isEmpty()) {
+            throw failures.element();
+        }
+    }
+
+    public RepairProgress getProgress() {
+        return progress;
+    }
+
+    private RepairContext createContext(int containerId) {
+        return new RepairContext(
+                new ContainerStore(objects, cluster.clusterId(), containerId),
+                environment,
+                options.dryRun(),
+                progress,
+                name -> containerOfName.applyAsInt(name) == containerId);
+    }
+
+    private Fsck createCheck() {
+        var check = new Fsck(objects, cluster, environment, options.check());
+        progress.checks.add(check);
+        return check;
+    }
+}

@@ -1,0 +1,145 @@
+package io.epochstore.core.tools.repair;
+
+import io.epochstore.core.format.layout.BackoffRereader;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.objectstore.ListPage;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Parallel;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** The store of one container, and the damage that is known in it. Thread-safe; methods that use the store block. */
+final class RepairContext {
+    private static final int MAX_CONCURRENT_REQUESTS = 16;
+
+    private final ContainerStore store;
+    private final Environment environment;
+    private final boolean dryRun;
+    private final RepairProgress progress;
+    private final Predicate<String> routesToContainer;
+    private final Map<ChunkKey, CorruptObjectException> damage = new ConcurrentHashMap<>();
+
+    /** Each object gets the full time of rereads once, however many of its parts are read. */
+    private final Set<String> confirmedKeys = ConcurrentHashMap.newKeySet();
+
+    RepairContext(
+            ContainerStore store,
+            Environment environment,
+            boolean dryRun,
+            RepairProgress progress,
+            Predicate<String> routesToContainer) {
+        var rereader = new BackoffRereader(
+                environment, confirmedKeys::contains, failure -> confirmedKeys.add(failure.getKey()));
+        this.store = new ContainerStore(store.objects(), store.clusterId(), store.containerId(), rereader);
+        this.environment = environment;
+        this.dryRun = dryRun;
+        this.progress = progress;
+        this.routesToContainer = routesToContainer;
+    }
+
+    ContainerStore getStore() {
+        return store;
+    }
+
+    int getContainerId() {
+        return store.containerId();
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    boolean isDryRun() {
+        return dryRun;
+    }
+
+    RepairProgress getProgress() {
+        return progress;
+    }
+
+    boolean routesToContainer(String name) {
+        return routesToContainer.test(name);
+    }
+
+    long getTimeMillis() {
+        return store.getTimeMillis(environment.clock());
+    }
+
+    /** Records {@code failure}, or throws it if it names no single object, since no repair can then isolate it. */
+    void addDamage(CorruptObjectException failure) {
+        damage.putIfAbsent(ChunkKey.parse(failure.getKey()).orElseThrow(() -> failure), failure);
+    }
+
+    /** Shortens the rereads of {@code key}, whose damage a check has confirmed. */
+    void confirmDamage(String key) {
+        confirmedKeys.add(key);
+    }
+
+    boolean isDamaged(ChunkKey key) {
+        return damage.containsKey(key);
+    }
+
+    /** Returns a copy, in the order of the keys' text. */
+    Map<ChunkKey, CorruptObjectException> getDamage() {
+        Map<ChunkKey, CorruptObjectException> sorted = new TreeMap<>(Comparator.comparing(ChunkKey::format));
+        sorted.putAll(damage);
+        return sorted;
+    }
+
+    /** Returns the result of {@code read}, or records its damage and returns empty if it still fails after rereads. */
+    <T> Optional<T> tryRead(Supplier<T> read) {
+        try {
+            return Optional.of(store.rereadOnFailure(read));
+        } catch (CorruptObjectException failure) {
+            addDamage(failure);
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the record of {@code epoch}, which must have been claimed, unless it is damaged. */
+    Optional<EpochRecord> readEpochRecord(long epoch) {
+        return tryRead(() -> EpochRecord.read(store, epoch)
+                .orElseThrow(() -> CorruptObjectException.forMissingObject(
+                        new EpochKey(getContainerId(), epoch), "epoch records are permanent")));
+    }
+
+    /** Passes each key of the layout under {@code prefix} to {@code action}, with the size of its object. */
+    void listKeys(String prefix, ObjLongConsumer<ChunkKey> action) {
+        String cursor = null;
+        do {
+            ListPage page = store.objects().list(prefix, cursor);
+            progress.listedObjects.addAndGet(page.objects().size());
+            for (ListPage.Entry entry : page.objects()) {
+                ChunkKey.parse(entry.key()).ifPresent(key -> action.accept(key, entry.sizeBytes()));
+            }
+            cursor = page.nextCursor();
+        } while (cursor != null);
+    }
+
+    /** Lists the keys that differ from {@code key} only in their last component. */
+    void listSiblingKeys(ChunkKey key, ObjLongConsumer<ChunkKey> action) {
+        listKeys(key.format().substring(0, key.format().lastIndexOf('/') + 1), action);
+    }
+
+    <T, R> List<R> mapInParallel(List<T> items, Function<T, R> function) {
+        return Parallel.map(environment.scheduler(), "repair", MAX_CONCURRENT_REQUESTS, items, function);
+    }
+
+    <T> void forEachInParallel(List<T> items, Consumer<T> action) {
+        Parallel.forEach(environment.scheduler(), "repair", MAX_CONCURRENT_REQUESTS, items, action);
+    }
+}

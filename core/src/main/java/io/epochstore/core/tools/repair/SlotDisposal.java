@@ -1,0 +1,106 @@
+package io.epochstore.core.tools.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.SystemChunkKey;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Decides which journal and log slots and which epoch records must stay, so that every earlier owner remains fenced. */
+final class SlotDisposal {
+    private final RepairContext context;
+    private final Disposal disposal;
+
+    SlotDisposal(RepairContext context, Disposal disposal) {
+        this.context = context;
+        this.disposal = disposal;
+    }
+
+    /** Discards the journal and log that the repair has absorbed, except their seals. */
+    void disposeOfLatestEpoch(JournalSalvage journal, LogSalvage log) {
+        Set<SystemChunkKey> seals = new LinkedHashSet<>(List.of(log.getSlots().getKey(log.getEndOffset())));
+        LongStream.range(0, JournalState.SEAL_COUNT)
+                .forEach(index -> seals.add(journal.getSlots().getKey(journal.getEndOffset() + index)));
+        seals.forEach(this::acceptDamagedSeal);
+        log.getAdditionalSeals().forEach(key -> disposal.keepPermanently(key, "it may fence the log's owner"));
+        Stream.of(journal.getSlots(), log.getSlots())
+                .flatMap(slots -> slots.getStoredOffsets().stream().map(slots::getKey))
+                .filter(key -> !seals.contains(key))
+                .forEach(disposal::discardObject);
+        log.getHeaders().forEach(header -> disposal.discardObject(header.key()));
+    }
+
+    /** Handles the damaged records and seals, and the listed slots, of the epochs before {@code latestEpoch}. Blocks. */
+    void disposeOfEarlierEpochs(long latestEpoch, Inventory inventory) {
+        Map<Long, List<SystemChunkKey>> slotsByEpoch = new TreeMap<>();
+        Streams.concat(context.getDamage().keySet().stream(), inventory.streamKeys(SystemChunkKey.class))
+                .forEach(key -> {
+                    if (key instanceof EpochKey) {
+                        slotsByEpoch.computeIfAbsent(key.epoch() - 1, _ -> new ArrayList<>());
+                    } else if ((key instanceof JournalKey || key instanceof LogKey) && key.epoch() < latestEpoch) {
+                        slotsByEpoch
+                                .computeIfAbsent(key.epoch(), _ -> new ArrayList<>())
+                                .add((SystemChunkKey) key);
+                    }
+                });
+        List<Long> epochs = slotsByEpoch.keySet().stream()
+                .filter(epoch -> !disposal.isQuarantined(getSuccessorKey(epoch)))
+                .toList();
+        Streams.forEachPair(
+                epochs.stream(),
+                context.mapInParallel(epochs, epoch -> context.readEpochRecord(epoch + 1)).stream(),
+                (epoch, successor) -> successor.ifPresentOrElse(
+                        found -> disposeOfSlots(requireNonNull(slotsByEpoch.get(epoch)), found.getPermanentSeals()),
+                        () -> acceptLostSuccessor(epoch)));
+    }
+
+    private void disposeOfSlots(List<SystemChunkKey> slots, List<SystemChunkKey> seals) {
+        slots.stream().filter(key -> !seals.contains(key)).forEach(disposal::discardObject);
+        for (SystemChunkKey seal : seals) {
+            if (acceptDamagedSeal(seal) && seal instanceof LogKey) {
+                context.listSiblingKeys(seal, (key, _) -> {
+                    if (((LogKey) key).offset() > seal.offset()) {
+                        disposal.quarantineObject(key, "a fenced owner wrote it beyond the damaged seal " + seal);
+                    }
+                });
+            }
+        }
+    }
+
+    /** Whatever occupies a seal's slot fences as well as the seal did. */
+    private boolean acceptDamagedSeal(SystemChunkKey seal) {
+        if (context.isDamaged(seal)) {
+            disposal.keepPermanently(seal, "it occupies the slot of a permanent seal");
+        }
+        return context.isDamaged(seal);
+    }
+
+    /** Nothing says any longer which seals of {@code epoch} are permanent, so all of them are kept. */
+    private void acceptLostSuccessor(long epoch) {
+        EpochKey successor = getSuccessorKey(epoch);
+        disposal.keepPermanently(successor, "it stands for a lost epoch record");
+        for (SurvivingSlots<?> slots :
+                List.of(SurvivingSlots.listJournal(context, epoch), SurvivingSlots.listLog(context, epoch))) {
+            slots.readSlots(slots.getStoredOffsets());
+            slots.getSeals()
+                    .tailSet(slots.getProvenOffset())
+                    .forEach(offset -> disposal.keepPermanently(
+                            slots.getKey(offset), "the lost " + successor + " may name it as a seal"));
+        }
+    }
+
+    private EpochKey getSuccessorKey(long epoch) {
+        return new EpochKey(context.getContainerId(), epoch + 1);
+    }
+}

@@ -1,0 +1,194 @@
+package io.epochstore.core.tools.repair;
+
+import io.epochstore.core.format.journal.JournalRecord;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.format.log.LogReader;
+import io.epochstore.core.format.log.StoredLogHeader;
+import io.epochstore.objectstore.CreateResult;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+
+/**
+ * The journal or log of one epoch, in which any slot may be absent or corrupt. A takeover's search assumes a dense
+ * sequence, so this class lists. Thread-safe; methods block.
+ */
+final class SurvivingSlots<T> {
+    private final RepairContext context;
+    private final ContainerStore store;
+    private final SystemChunkKey firstKey;
+    private final LongFunction<Slot<T>> reader;
+    private final NavigableMap<Long, Long> sizesByOffset = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, T> contents = new ConcurrentSkipListMap<>();
+    private final NavigableSet<Long> seals = new ConcurrentSkipListSet<>();
+
+    /** The slots that the owner has written, whether they are intact or not. */
+    private final NavigableSet<Long> writtenOffsets = new ConcurrentSkipListSet<>();
+
+    private final AtomicLong provenOffset = new AtomicLong();
+    private volatile boolean sealedByOwner;
+
+    private SurvivingSlots(RepairContext context, SystemChunkKey firstKey, LongFunction<Slot<T>> reader) {
+        this.context = context;
+        this.store = context.getStore();
+        this.firstKey = firstKey;
+        this.reader = reader;
+        context.listSiblingKeys(
+                firstKey, (key, sizeBytes) -> sizesByOffset.put(((SystemChunkKey) key).offset(), sizeBytes));
+        context.getDamage().forEach((key, failure) -> {
+            if (failure.isMissing()
+                    && key instanceof SystemChunkKey slot
+                    && slot.withOffset(0).equals(firstKey)) {
+                provenOffset.accumulateAndGet(slot.offset() + 1, Math::max);
+            }
+        });
+    }
+
+    static SurvivingSlots<JournalRecord> listJournal(RepairContext context, long epoch) {
+        LongFunction<JournalKey> keys = offset -> new JournalKey(context.getContainerId(), epoch, offset);
+        return new SurvivingSlots<>(
+                context, keys.apply(0), offset -> JournalRecord.readSlot(context.getStore(), keys.apply(offset)));
+    }
+
+    static SurvivingSlots<StoredLogHeader> listLog(RepairContext context, long epoch) {
+        LongFunction<LogKey> keys = offset -> new LogKey(context.getContainerId(), epoch, offset);
+        return new SurvivingSlots<>(
+                context, keys.apply(0), offset -> new LogReader(context.getStore()).readSlot(keys.apply(offset)));
+    }
+
+    SystemChunkKey getKey(long offset) {
+        return firstKey.withOffset(offset);
+    }
+
+    /** Returns the slots that were listed, or have been found or sealed since. */
+    NavigableSet<Long> getStoredOffsets() {
+        return sizesByOffset.navigableKeySet();
+    }
+
+    NavigableSet<Long> getSeals() {
+        return seals;
+    }
+
+    Optional<T> findContent(long offset) {
+        return Optional.ofNullable(contents.get(offset));
+    }
+
+    boolean isSealedByOwner() {
+        return sealedByOwner;
+    }
+
+    boolean isWritten(long offset) {
+        return writtenOffsets.contains(offset);
+    }
+
+    /** Returns an offset below which every slot is known to have been committed. */
+    long getProvenOffset() {
+        return provenOffset.get();
+    }
+
+    /** Returns the slot after the last one that the owner is known to have written. */
+    long getTailOffset() {
+        return Math.max(getProvenOffset(), writtenOffsets.isEmpty() ? 0 : writtenOffsets.last() + 1);
+    }
+
+    /** Reads those of {@code offsets} whose content is not yet known. */
+    void readSlots(Collection<Long> offsets) {
+        context.forEachInParallel(List.copyOf(offsets), offset -> readSlot(offset, /* committed= */ false));
+    }
+
+    /** Like {@link #readSlots}, but a slot without the owner's content is damage. */
+    void readCommittedSlots(long startOffset, long endOffset) {
+        context.forEachInParallel(
+                LongStream.range(startOffset, endOffset).boxed().toList(), offset -> {
+                    readSlot(offset, /* committed= */ true);
+                    if (!isWritten(offset)) {
+                        context.addDamage(newMissingException(offset));
+                    }
+                });
+    }
+
+    /** Creates a seal unless the slot is occupied, and returns whether it holds one. A dry run only assumes the seal. */
+    boolean trySeal(long offset) {
+        if (!isOccupied(offset)) {
+            if (context.isDryRun()) {
+                readSlot(offset, /* committed= */ false);
+            } else if (store.createObject(getKey(offset), encodeSeal(offset)) == CreateResult.ALREADY_EXISTS) {
+                readSlot(offset, /* committed= */ true);
+                if (!isOccupied(offset)) {
+                    throw new FencedException(getKey(offset), "the slot was deleted after a create found it present");
+                }
+            }
+            if (!isWritten(offset)) {
+                seals.add(offset);
+            }
+            sizesByOffset.putIfAbsent(offset, 0L);
+        }
+        return seals.contains(offset);
+    }
+
+    private boolean isOccupied(long offset) {
+        return isWritten(offset) || seals.contains(offset);
+    }
+
+    private void readSlot(long offset, boolean committed) {
+        if (isOccupied(offset)) {
+            return;
+        }
+        try {
+            recordSlot(offset, store.rereadOnFailure(() -> {
+                Slot<T> slot = reader.apply(offset);
+                if (slot instanceof Slot.Absent && (committed || sizesByOffset.containsKey(offset))) {
+                    throw newMissingException(offset);
+                }
+                return slot;
+            }));
+        } catch (CorruptObjectException failure) {
+            if (!failure.isMissing()) {
+                context.addDamage(failure);
+                // Any content is longer than a seal. A corrupt seal still occupies its slot, and held no operation.
+                boolean seal = sizesByOffset.getOrDefault(offset, 0L) == encodeSeal(offset).length;
+                (seal ? seals : writtenOffsets).add(offset);
+            }
+        }
+    }
+
+    private void recordSlot(long offset, Slot<T> slot) {
+        switch (slot) {
+            case Slot.Absent<T> _ -> {}
+            case Slot.Sealed<T>(long committedOffset) -> {
+                seals.add(offset);
+                if (committedOffset > 0) {
+                    sealedByOwner = true;
+                }
+                provenOffset.accumulateAndGet(committedOffset, Math::max);
+            }
+            case Slot.Written<T>(T content, long committedOffset) -> {
+                contents.put(offset, content);
+                writtenOffsets.add(offset);
+                provenOffset.accumulateAndGet(committedOffset, Math::max);
+            }
+        }
+    }
+
+    private byte[] encodeSeal(long offset) {
+        return Envelope.encodeSeal(store.clusterId(), getKey(offset));
+    }
+
+    private CorruptObjectException newMissingException(long offset) {
+        return CorruptObjectException.forMissingObject(getKey(offset), "the slot was committed");
+    }
+}

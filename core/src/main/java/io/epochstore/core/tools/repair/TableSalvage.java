@@ -1,0 +1,277 @@
+package io.epochstore.core.tools.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.PeekingIterator;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.metadata.Table;
+import io.epochstore.core.format.table.Row;
+import io.epochstore.core.format.table.SalvagedChunk;
+import io.epochstore.core.format.table.SalvagedChunk.KeyRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rows of all surviving table blocks in key order, and knows which of them a lost row may supersede. It holds
+ * only the chunks that overlap the current key. Not thread-safe; methods block.
+ *
+ * <p>With an intact journal, the newest run decides, as in any lookup. Otherwise the order of the chunks is unknown, so
+ * each key yields all of its versions. Every chunk, even an unpublished one, describes only committed operations.
+ */
+final class TableSalvage {
+    /** The age of a chunk that is not known to be live, and of an absent row. */
+    private static final int OLDEST = Integer.MAX_VALUE;
+
+    /** What the surviving journal records say about a chunk. */
+    enum Status {
+        PUBLISHED,
+        /** A lost record may have published it. */
+        UNDECIDED,
+        /** It is marked or only intended. Its rows may still replace lost ones. */
+        OBSOLETE
+    }
+
+    /** A row or tombstone of one chunk. */
+    record Version(Row row, Status status) {}
+
+    /**
+     * The versions of one key that may be the latest.
+     *
+     * @param lossCause a damaged chunk that may have held a later version
+     */
+    record Entry(List<Version> versions, Optional<ChunkKey> lossCause) {
+        byte[] getKey() {
+            return versions.getFirst().row().getKey();
+        }
+
+        boolean hasTombstone() {
+            return versions.stream().anyMatch(version -> version.row().isTombstone());
+        }
+
+        Stream<Row> streamValues() {
+            return versions.stream().map(Version::row).filter(row -> !row.isTombstone());
+        }
+
+        /** Returns the versions whose marks are known to have taken effect. */
+        Stream<Row> streamPublished() {
+            return versions.stream()
+                    .filter(version -> version.status() == Status.PUBLISHED)
+                    .map(Version::row);
+        }
+    }
+
+    /** A chunk with a lower {@code age} takes precedence. */
+    private record Candidate(TableKey key, Status status, int age, KeyRange bounds) {}
+
+    /** A chunk with at least one verified row. */
+    private record Source(Candidate chunk, Row firstRow, int lostBlockCount) {}
+
+    private record LostRange(Candidate chunk, KeyRange keys) {}
+
+    private record Inspection(Optional<Source> source, List<LostRange> lostRanges) {}
+
+    private record Cursor(Candidate chunk, PeekingIterator<Row> rows) {}
+
+    private final RepairContext context;
+    private final boolean ordered;
+    private final List<Source> sources = new ArrayList<>();
+    private final List<LostRange> lostRanges = new ArrayList<>();
+
+    /** Verifies the chunks that {@code journal} lists as live. */
+    TableSalvage(RepairContext context, JournalSalvage journal, Inventory inventory) {
+        this.context = context;
+        ordered = journal.findLostKey().isEmpty();
+        List<TableChunkDescriptor> tables = journal.getState().tables();
+        if (!ordered) {
+            inventory.listStore();
+        }
+        List<Candidate> published = new ArrayList<>();
+        for (int index = 0; index < tables.size(); index++) {
+            TableChunkDescriptor table = tables.get(index);
+            int age = table.level() == 0 ? -index : table.level();
+            // A merge in a lost record explains an absent chunk.
+            if (ordered
+                    || inventory.isListed(table.key())
+                    || context.getStore().objects().exists(table.key().format())) {
+                published.add(new Candidate(
+                        table.key(),
+                        Status.PUBLISHED,
+                        ordered ? age : 0,
+                        new KeyRange(table.firstKey(), table.lastKey())));
+            }
+        }
+        inspectChunks(published);
+        if (!ordered || !lostRanges.isEmpty()) {
+            inventory.listStore();
+            Set<TableKey> liveKeys = Set.copyOf(Lists.transform(tables, TableChunkDescriptor::key));
+            inspectChunks(inventory
+                    .streamKeys(TableKey.class)
+                    .filter(key -> !liveKeys.contains(key))
+                    .map(key -> journal.mayBePublished(key) && !inventory.isAbandoned(key)
+                            ? new Candidate(key, Status.UNDECIDED, 0, KeyRange.ALL)
+                            : new Candidate(key, Status.OBSOLETE, OLDEST, KeyRange.ALL))
+                    .toList());
+        }
+    }
+
+    /** Returns whether the order of the chunks is known, so that a row without a loss cause is exact. */
+    boolean isOrdered() {
+        return ordered;
+    }
+
+    /** Returns a damaged chunk that may have held a row whose key starts with {@code prefix}. */
+    Optional<ChunkKey> findLossCause(byte[] prefix) {
+        return lostRanges.stream()
+                .filter(lost -> lost.keys().overlapsPrefix(prefix))
+                .findFirst()
+                .map(lost -> lost.chunk().key());
+    }
+
+    /** Reads the chunks that may have rows of the {@code selected} tables again, and merges those rows. */
+    Iterator<Entry> iterateEntries(Predicate<Table> selected) {
+        Deque<Source> unopened = new ArrayDeque<>(sources.stream()
+                .filter(source -> Arrays.stream(Table.values())
+                        .filter(selected)
+                        .anyMatch(table -> source.chunk().bounds().overlapsPrefix(table.encodeKey())))
+                .sorted(Comparator.comparing(source -> source.firstRow().getKey(), Arrays::compareUnsigned))
+                .toList());
+        Queue<Cursor> cursors =
+                new PriorityQueue<>(Comparator.comparing(TableSalvage::peekKey, Arrays::compareUnsigned));
+        return new AbstractIterator<>() {
+            @Override
+            protected @Nullable Entry computeNext() {
+                while (!unopened.isEmpty() || !cursors.isEmpty()) {
+                    if (!unopened.isEmpty()
+                            && (cursors.isEmpty()
+                                    || Arrays.compareUnsigned(
+                                                    unopened.getFirst()
+                                                            .firstRow()
+                                                            .getKey(),
+                                                    peekKey(cursors.element()))
+                                            <= 0)) {
+                        cursors.add(openCursor(unopened.removeFirst()));
+                    } else {
+                        Entry entry = takeEntry(cursors);
+                        if (!entry.versions().isEmpty() && selected.test(Table.ofKey(entry.getKey()))) {
+                            return entry;
+                        }
+                    }
+                }
+                return endOfData();
+            }
+        };
+    }
+
+    private static byte[] peekKey(Cursor cursor) {
+        return requireNonNull(cursor.rows().peek()).getKey();
+    }
+
+    private Entry takeEntry(Queue<Cursor> cursors) {
+        byte[] key = peekKey(cursors.element());
+        List<Map.Entry<Candidate, Row>> found = new ArrayList<>(1);
+        int minAge = OLDEST;
+        while (!cursors.isEmpty() && Arrays.equals(peekKey(cursors.element()), key)) {
+            Cursor cursor = cursors.remove();
+            found.add(Map.entry(cursor.chunk(), cursor.rows().next()));
+            minAge = Math.min(minAge, cursor.chunk().age());
+            if (cursor.rows().hasNext()) {
+                cursors.add(cursor);
+            }
+        }
+        Optional<ChunkKey> lossCause = findLossCause(key, minAge);
+        List<Version> versions = new ArrayList<>(found.size());
+        for (Map.Entry<Candidate, Row> version : found) {
+            // A segment id is never reused, so its deletion holds whichever chunk records it.
+            boolean deletion = version.getValue().isTombstone() && Table.ofKey(key) == Table.SEGMENTS;
+            if (version.getKey().status() == Status.OBSOLETE
+                    ? deletion || lossCause.isPresent()
+                    : version.getKey().age() == minAge) {
+                versions.add(new Version(version.getValue(), version.getKey().status()));
+            }
+        }
+        return new Entry(versions, lossCause);
+    }
+
+    private Optional<ChunkKey> findLossCause(byte[] key, int maxAge) {
+        for (LostRange lost : lostRanges) {
+            if (lost.chunk().age() <= maxAge && lost.keys().contains(key)) {
+                return Optional.of(lost.chunk().key());
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void inspectChunks(List<Candidate> chunks) {
+        for (Inspection inspection : context.mapInParallel(chunks, this::inspectChunk)) {
+            inspection.source().ifPresent(sources::add);
+            lostRanges.addAll(inspection.lostRanges());
+        }
+    }
+
+    private Inspection inspectChunk(Candidate chunk) {
+        var salvaged = new AtomicReference<@Nullable SalvagedChunk>();
+        boolean needed = chunk.status() != Status.OBSOLETE;
+        try {
+            readChunk(chunk, 0, salvaged::set);
+        } catch (CorruptObjectException failure) {
+            // The fenced owner may still collect the inputs of a merge in a lost record.
+            needed &= ordered || !failure.isMissing();
+            if (needed) {
+                context.addDamage(failure);
+            }
+        }
+        Optional<SalvagedChunk> content = Optional.ofNullable(salvaged.get());
+        List<KeyRange> lost = content.map(SalvagedChunk::getLostRanges).orElse(List.of(chunk.bounds()));
+        return new Inspection(
+                content.map(SalvagedChunk::iterateRows)
+                        .filter(Iterator::hasNext)
+                        .map(rows -> new Source(chunk, rows.next(), lost.size())),
+                needed ? lost.stream().map(keys -> new LostRange(chunk, keys)).toList() : List.of());
+    }
+
+    private Cursor openCursor(Source source) {
+        try {
+            return new Cursor(
+                    source.chunk(),
+                    Iterators.peekingIterator(readChunk(source.chunk(), source.lostBlockCount(), _ -> {})
+                            .iterateRows()));
+        } catch (CorruptObjectException failure) {
+            throw new SourceChangedException(failure);
+        }
+    }
+
+    private SalvagedChunk readChunk(Candidate chunk, int maxLostBlocks, Consumer<SalvagedChunk> onAttempt) {
+        return context.getStore().rereadOnFailure(() -> {
+            SalvagedChunk content = SalvagedChunk.read(
+                    context.getStore(), chunk.key(), chunk.bounds().firstKey());
+            onAttempt.accept(content);
+            if (content.getLostRanges().size() > maxLostBlocks) {
+                throw new CorruptObjectException(
+                        chunk.key(),
+                        "the checksums of " + content.getLostRanges().size() + " blocks are wrong");
+            }
+            return content;
+        });
+    }
+}

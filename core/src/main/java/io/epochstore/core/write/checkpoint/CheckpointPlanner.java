@@ -1,0 +1,118 @@
+package io.epochstore.core.write.checkpoint;
+
+import com.google.common.collect.Lists;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.log.LogHeader;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.state.epoch.EpochContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Assigns the payloads of a checkpoint to packs and segment chunks. Thread-safe. */
+record CheckpointPlanner(EpochContext context, VersionSet versions, int segmentChunkBytes) {
+    /**
+     * The size of a chunk for each millisecond in which the checkpoint's log was written. A PUT carries about 90 MB/s, so
+     * the parallel uploads hold the log in memory for a ninth of that time.
+     */
+    private static final long CHUNK_BYTES_PER_LOG_MILLI = 10_000;
+
+    /** Below this size, a PUT's fixed latency exceeds its transfer time. */
+    private static final int MIN_TARGET_CHUNK_BYTES = 6 << 20;
+
+    private static final int MAX_TARGET_CHUNK_BYTES = 64_000_000;
+
+    /**
+     * Segments share a pack only if their age limits lie between the same two bounds. A pack of short-lived bytes then
+     * expires as a whole, while one long-lived extent would keep all of it stored until its compaction.
+     */
+    private static final List<Duration> LIFETIME_BOUNDS =
+            List.of(Duration.ofMinutes(4), Duration.ofMinutes(16), Duration.ofMinutes(64));
+
+    record PlannedChunk(ChunkKey key, List<SegmentRun> runs) {}
+
+    /** Allocates the chunks for the consecutive chunks {@code log}. Blocks on table reads. */
+    List<PlannedChunk> planChunks(List<LogHeader> log, LogContents contents) {
+        long logMillis = log.getLast().commitTimeMillis() - log.getFirst().commitTimeMillis();
+        int targetBytes =
+                Math.clamp(logMillis * CHUNK_BYTES_PER_LOG_MILLI, MIN_TARGET_CHUNK_BYTES, MAX_TARGET_CHUNK_BYTES);
+        List<PlannedChunk> plan = new ArrayList<>();
+        List<SegmentRun> packed = new ArrayList<>();
+        for (SegmentRun run : SegmentRun.groupBySegment(log, contents::getIntactSections)) {
+            if (run.getLength() < segmentChunkBytes) {
+                packed.add(run);
+                continue;
+            }
+            for (SegmentRun part : run.splitEvenly(Math.ceilDiv(run.getLength(), targetBytes))) {
+                plan.add(new PlannedChunk(versions.allocateSegmentChunkKey(part.getStart()), List.of(part)));
+            }
+        }
+        groupByLifetime(packed, log).forEach(runs -> planPacks(runs, targetBytes, plan));
+        return plan;
+    }
+
+    private void planPacks(List<SegmentRun> runs, int targetBytes, List<PlannedChunk> plan) {
+        int firstIndex = 0;
+        int sizeBytes = 0;
+        for (int endIndex = 1; endIndex <= runs.size(); endIndex++) {
+            sizeBytes += runs.get(endIndex - 1).getLength();
+            if (sizeBytes >= targetBytes || endIndex == runs.size()) {
+                plan.add(new PlannedChunk(versions.allocatePackKey(), runs.subList(firstIndex, endIndex)));
+                firstIndex = endIndex;
+                sizeBytes = 0;
+            }
+        }
+    }
+
+    private Collection<List<SegmentRun>> groupByLifetime(List<SegmentRun> runs, List<LogHeader> log) {
+        Map<Long, RetentionPolicy> policies =
+                loadPolicies(Lists.transform(runs, run -> run.getStart().segmentId()), log);
+        SortedMap<Integer, List<SegmentRun>> groups = new TreeMap<>();
+        for (SegmentRun run : runs) {
+            RetentionPolicy policy = policies.getOrDefault(run.getStart().segmentId(), RetentionPolicy.KEEP_ALL);
+            groups.computeIfAbsent(classifyLifetime(policy), _ -> new ArrayList<>())
+                    .add(run);
+        }
+        return groups.values();
+    }
+
+    /** Misses the changes in earlier checkpoints that are still unpublished, which costs only space. */
+    private Map<Long, RetentionPolicy> loadPolicies(List<Long> segmentIds, List<LogHeader> log) {
+        Map<Long, RetentionPolicy> policies = new HashMap<>();
+        try {
+            context.readLatest(
+                            versions::getCurrent, version -> version.metadata().getSegments(segmentIds))
+                    .forEach(found -> found.ifPresent(row -> policies.put(row.segmentId(), row.retention())));
+        } catch (CorruptObjectException _) {
+            // The upload must go on, since it frees the memory of the log. The publication waits for the table.
+        }
+        for (LogHeader header : log) {
+            for (LogOperation operation : header.getControlOperations()) {
+                if (operation instanceof LogOperation.CreateSegment create) {
+                    policies.put(create.segmentId(), create.retention());
+                } else if (operation instanceof LogOperation.SetRetention change) {
+                    policies.put(change.segmentId(), change.retention());
+                }
+            }
+        }
+        return policies;
+    }
+
+    /** Returns the number of {@link #LIFETIME_BOUNDS} within which {@code policy} truncates a byte. */
+    private static int classifyLifetime(RetentionPolicy policy) {
+        int boundCount = 0;
+        for (Duration bound : LIFETIME_BOUNDS) {
+            if (policy.maxAgeMillis() > 0 && policy.maxAgeMillis() <= bound.toMillis()) {
+                boundCount++;
+            }
+        }
+        return boundCount;
+    }
+}

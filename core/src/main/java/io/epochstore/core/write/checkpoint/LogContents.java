@@ -1,0 +1,152 @@
+package io.epochstore.core.write.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.UnreadableRangeException;
+import io.epochstore.core.format.log.LogChunk;
+import io.epochstore.core.format.log.LogHeader;
+import io.epochstore.core.format.log.LogReader;
+import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.TimeIndex;
+import io.epochstore.core.state.epoch.EpochContext;
+import io.epochstore.core.state.segment.LiveChunk;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.runtime.Parallel;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** Holds the bytes of one checkpoint's log chunks. One task loads and closes it; in between, any task may read it. */
+final class LogContents implements AutoCloseable {
+    private static final int MAX_CONCURRENT_READS = 32;
+
+    /** About four times the heap that a checkpoint needs for a section, because the budget is sized for direct memory. */
+    private static final int SECTION_CHARGE_BYTES = 512;
+
+    private final EpochContext context;
+    private final MemoryBudget recoveryBudget;
+    private final Map<LogKey, LogChunk> chunks = new ConcurrentHashMap<>();
+    private final Map<LogKey, SalvagedSections> salvagedSections = new ConcurrentHashMap<>();
+    private long chargedBytes;
+
+    LogContents(EpochContext context, MemoryBudget recoveryBudget) {
+        this.context = context;
+        this.recoveryBudget = recoveryBudget;
+    }
+
+    /** Returns what the checkpoint of the inherited {@code chunk} takes from the recovery budget. */
+    static long computeRecoveryCharge(LiveChunk chunk) {
+        return chunk.getHeader().sizeBytes()
+                + (long) SECTION_CHARGE_BYTES * chunk.getHeader().segments().size();
+    }
+
+    /** Retains the chunks of {@code log} that are in memory, and reads the others within the recovery budget. Blocks. */
+    void loadChunks(List<LiveChunk> log) {
+        List<LiveChunk> inherited = new ArrayList<>();
+        log.forEach(chunk -> chunk.retainContent().ifPresentOrElse(this::addChunk, () -> inherited.add(chunk)));
+        if (inherited.isEmpty()) {
+            return;
+        }
+        long chargeBytes =
+                inherited.stream().mapToLong(LogContents::computeRecoveryCharge).sum();
+        recoveryBudget.acquireBlocking(chargeBytes, context.getScheduler());
+        chargedBytes = chargeBytes;
+
+        Parallel.forEach(
+                context.uncancellableScheduler(),
+                "checkpoint-read",
+                MAX_CONCURRENT_READS,
+                inherited,
+                this::loadInheritedChunk);
+    }
+
+    private void loadInheritedChunk(LiveChunk chunk) {
+        LogHeader header = chunk.getHeader();
+        var reader = new LogReader(context.store());
+        try {
+            addChunk(context.rereadOnFailure(() -> reader.readChunk(header).orElseThrow(chunk::newMissingException)));
+        } catch (CorruptObjectException failure) {
+            var content = new LogChunk(header, readUnverified(header));
+            addChunk(content);
+            SalvagedSections sections = SalvagedSections.classifyAppends(content);
+            salvagedSections.put(header.key(), sections);
+            for (SegmentOperations run : sections.damaged()) {
+                context.damage()
+                        .addFailure(new UnreadableRangeException(
+                                failure, run.segmentId(), run.startOffset(), run.getEndOffset()));
+            }
+        }
+    }
+
+    /** Returns as much of the chunk as the store returns, which may be nothing. */
+    private ByteBuf readUnverified(LogHeader header) {
+        try (ObjectContent content = context.store()
+                .objects()
+                .read(header.key().format(), ByteRange.of(0, header.sizeBytes()))
+                .orElse(null)) {
+            return content == null ? Unpooled.EMPTY_BUFFER : content.bytes().retainedSlice();
+        } catch (CorruptObjectException _) {
+            return Unpooled.EMPTY_BUFFER;
+        }
+    }
+
+    /** Returns the sections of a loaded chunk, without its damaged appends. */
+    List<SegmentOperations> getIntactSections(LogHeader header) {
+        SalvagedSections sections = salvagedSections.get(header.key());
+        return sections == null ? header.segments() : sections.intact();
+    }
+
+    /** Returns an extent for each run of damaged appends in a loaded chunk. */
+    List<ExtentRow> getDamagedExtents(LogHeader header) {
+        return Stream.ofNullable(salvagedSections.get(header.key()))
+                .flatMap(sections -> sections.damaged().stream())
+                .map(run -> ExtentRow.ofDamagedRange(
+                        run.segmentId(),
+                        run.startOffset(),
+                        run.payloadLength(),
+                        header.key(),
+                        TimeIndex.of(run.getEndOffset(), header.commitTimeMillis())))
+                .toList();
+    }
+
+    /** Returns the bytes of {@code run} as slices, which are valid until {@link #close}. */
+    List<ByteBuf> sliceRun(SegmentRun run) {
+        List<ByteBuf> slices = new ArrayList<>(run.getSections().size());
+        for (SegmentOperations section : run.getSections()) {
+            slices.add(getChunk(section).slicePayload(section));
+        }
+        return slices;
+    }
+
+    /** Appends the bytes of {@code run} to {@code target}, and returns that part of it as a slice. */
+    ByteBuf copyRun(SegmentRun run, ByteBuf target) {
+        int startIndex = target.writerIndex();
+        for (SegmentOperations section : run.getSections()) {
+            target.writeBytes(getChunk(section).bytes(), section.payloadPosition(), section.payloadLength());
+        }
+        return target.slice(startIndex, run.getLength());
+    }
+
+    @Override
+    public void close() {
+        chunks.values().forEach(LogChunk::close);
+        recoveryBudget.release(chargedBytes);
+    }
+
+    private void addChunk(LogChunk chunk) {
+        chunks.put(chunk.header().key(), chunk);
+    }
+
+    private LogChunk getChunk(SegmentOperations section) {
+        return requireNonNull(chunks.get(section.header().key()));
+    }
+}

@@ -1,0 +1,91 @@
+package io.epochstore.core.write.checkpoint;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.core.format.journal.JournalEdit;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.state.segment.ChangedRows;
+import io.epochstore.core.state.segment.LiveChunk;
+import io.epochstore.core.state.segment.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The row changes and journal edits that one journal record publishes. Confined to the publisher's task. */
+final class Publication implements Transaction {
+    private final DurableVersion base;
+    private final Level0Writer tables;
+    private final List<JournalEdit> edits = new ArrayList<>();
+
+    Publication(DurableVersion base, Level0Writer tables) {
+        this.base = base;
+        this.tables = tables;
+    }
+
+    /** Adds consecutive checkpoints, of which the first starts at the start of the live log. */
+    void addCheckpoints(List<UploadedCheckpoint> checkpoints) {
+        List<LiveChunk> log = new ArrayList<>();
+        for (UploadedCheckpoint checkpoint : checkpoints) {
+            log.addAll(checkpoint.log());
+            checkpoint.extents().forEach(extent -> tables.prepareBatch().putExtent(extent));
+            checkpoint.packs().forEach(pack -> tables.prepareBatch().putPack(pack));
+            checkpoint.extents().stream()
+                    .filter(extent -> !extent.isDamaged())
+                    .map(ExtentRow::chunk)
+                    .distinct()
+                    .forEach(this::publishIntent);
+        }
+        LogKey first = log.getFirst().getHeader().key();
+        checkState(
+                first.equals(getLogStart()), "checkpoint starts at %s, but the live log at %s", first, getLogStart());
+        ChangedRows.writeRows(new Snapshot(base.metadata(), log), tables);
+        LogKey last = log.getLast().getHeader().key();
+        edits.add(new JournalEdit.AdvanceLog(last.epoch(), last.offset() + 1, LiveChunk.sumSizeBytes(log)));
+        // The same record drops the marks of the chunks that damaged extents keep, so no version ever contains them.
+        checkpoints.stream()
+                .flatMap(checkpoint -> checkpoint.extents().stream())
+                .filter(ExtentRow::isInLog)
+                .map(ExtentRow::chunk)
+                .distinct()
+                .forEach(key -> removeGarbage(key, 1));
+    }
+
+    private LogKey getLogStart() {
+        JournalState journal = base.journal();
+        return journal.inheritedLog().stream()
+                .flatMap(range -> range.streamKeys(journal.containerId()))
+                .findFirst()
+                .orElse(new LogKey(journal.containerId(), journal.epoch(), journal.logStart()));
+    }
+
+    void addEdits(List<JournalEdit> newEdits) {
+        edits.addAll(newEdits);
+    }
+
+    List<JournalEdit> getEdits() {
+        return edits;
+    }
+
+    @Override
+    public MetadataBatch rows() {
+        return tables.getBatch();
+    }
+
+    @Override
+    public void publishIntent(ChunkKey key) {
+        edits.add(new JournalEdit.PublishIntent(key));
+    }
+
+    @Override
+    public void abandonIntent(ChunkKey key) {
+        edits.add(new JournalEdit.AbandonIntent(key));
+    }
+
+    @Override
+    public void removeGarbage(ChunkKey firstKey, long count) {
+        edits.add(new JournalEdit.RemoveGarbage(firstKey, count));
+    }
+}

@@ -1,0 +1,100 @@
+package io.epochstore.core.write.checkpoint;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.core.format.log.LogHeader;
+import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.metadata.TimeIndex;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Consecutive bytes of one segment, as the sections of log chunks that hold them. Immutable once it is returned. */
+final class SegmentRun {
+    private final SegmentOffset start;
+    private final List<SegmentOperations> sections = new ArrayList<>();
+    private int length;
+
+    private SegmentRun(SegmentOperations first) {
+        this.start = new SegmentOffset(first.segmentId(), first.startOffset());
+        addSection(first);
+    }
+
+    /**
+     * Returns the bytes that the consecutive chunks {@code log} add to each segment, in order of segment id and offset. A
+     * segment has several runs if {@code getSections} omits some of its bytes.
+     */
+    static List<SegmentRun> groupBySegment(
+            List<LogHeader> log, Function<LogHeader, List<SegmentOperations>> getSections) {
+        List<SegmentRun> sorted = new ArrayList<>();
+        Map<Long, SegmentRun> runs = new HashMap<>();
+        for (LogHeader header : log) {
+            for (SegmentOperations section : getSections.apply(header)) {
+                if (section.payloadLength() == 0) {
+                    continue;
+                }
+                SegmentRun run = runs.get(section.segmentId());
+                if (run == null || section.startOffset() > run.start.offset() + run.length) {
+                    sorted.add(new SegmentRun(section));
+                    runs.put(section.segmentId(), sorted.getLast());
+                } else {
+                    run.addSection(section);
+                }
+            }
+        }
+
+        sorted.sort(Comparator.comparingLong(run -> run.start.segmentId()));
+        return sorted;
+    }
+
+    SegmentOffset getStart() {
+        return start;
+    }
+
+    List<SegmentOperations> getSections() {
+        return sections;
+    }
+
+    int getLength() {
+        return length;
+    }
+
+    /** Divides the run between sections into at most {@code partCount} parts of similar length. */
+    List<SegmentRun> splitEvenly(int partCount) {
+        if (partCount == 1) {
+            return List.of(this);
+        }
+        List<SegmentRun> parts = new ArrayList<>();
+        long previousPartIndex = -1;
+        for (SegmentOperations section : sections) {
+            long midpoint = section.startOffset() - start.offset() + section.payloadLength() / 2;
+            long partIndex = midpoint * partCount / length;
+            if (partIndex == previousPartIndex) {
+                parts.getLast().addSection(section);
+            } else {
+                parts.add(new SegmentRun(section));
+            }
+            previousPartIndex = partIndex;
+        }
+        return parts;
+    }
+
+    TimeIndex createTimeIndex() {
+        List<TimeIndex.Sample> samples = new ArrayList<>(sections.size());
+        for (SegmentOperations section : sections) {
+            samples.add(new TimeIndex.Sample(
+                    section.getEndOffset(), section.header().commitTimeMillis()));
+        }
+        return new TimeIndex(samples);
+    }
+
+    private void addSection(SegmentOperations section) {
+        long endOffset = start.offset() + length;
+        checkState(section.startOffset() == endOffset, "%s does not start at offset %s", section, endOffset);
+        sections.add(section);
+        length += section.payloadLength();
+    }
+}

@@ -1,0 +1,50 @@
+package io.epochstore.core.write.checkpoint;
+
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.format.journal.JournalEdit;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.table.MergePlan;
+import io.epochstore.core.format.table.TableStore;
+import io.epochstore.core.state.epoch.EpochContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Executes table merges within the node's budget. Thread-safe. */
+record TableMerger(EpochContext context, TableStore tableStore, VersionSet versions, MemoryBudget tableBudget) {
+    record MergeResult(List<TableKey> inputs, List<JournalEdit> edits) {}
+
+    /** Records intents, writes the outputs of {@code plan}, and returns what publishes them, or abandons them if an input is damaged. Blocks. */
+    MergeResult mergeTables(MergePlan plan) {
+        List<TableKey> keys = Stream.generate(versions::allocateTableKey)
+                .limit(plan.maxOutputCount())
+                .toList();
+        versions.commitIntents(keys);
+        List<TableChunkDescriptor> outputs;
+        try {
+            outputs = context.rereadOnFailure(() -> mergeWithinBudget(plan, keys));
+        } catch (CorruptObjectException _) {
+            return new MergeResult(
+                    List.of(),
+                    keys.stream()
+                            .<JournalEdit>map(JournalEdit.AbandonIntent::new)
+                            .toList());
+        }
+        List<JournalEdit> edits = new ArrayList<>();
+        edits.add(new JournalEdit.ReplaceTables(plan.getInputKeys(), outputs));
+        keys.subList(outputs.size(), keys.size()).forEach(unused -> edits.add(new JournalEdit.AbandonIntent(unused)));
+        return new MergeResult(plan.getInputKeys(), edits);
+    }
+
+    private List<TableChunkDescriptor> mergeWithinBudget(MergePlan plan, List<TableKey> keys) {
+        long heapBytes = tableStore.estimateMergeHeapBytes(plan);
+        tableBudget.acquireBlocking(heapBytes, context.getScheduler());
+        try {
+            return tableStore.merge(plan, keys);
+        } finally {
+            tableBudget.release(heapBytes);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.epochstore.core.write.command;
+
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.state.segment.WriterState;
+import org.jspecify.annotations.Nullable;
+
+/** The refusals of an append that depend on its writer's state. */
+final class AppendRejections {
+    private AppendRejections() {}
+
+    static WriterState requireGeneration(WriterKey key, long generation, long sequence, @Nullable WriterState writer) {
+        if (writer == null) {
+            throw newRejection(ErrorCode.WRITER_NOT_FOUND, key, sequence, "the writer is not open", 0);
+        }
+        if (generation != writer.getGeneration()) {
+            String reason = "generation is " + generation + ", but the current one is " + writer.getGeneration();
+            throw newRejection(ErrorCode.WRITER_FENCED, key, sequence, reason, 0);
+        }
+        return writer;
+    }
+
+    static ContainerException newTooOld(WriterKey key, long sequence) {
+        return newRejection(
+                ErrorCode.SEQUENCE_TOO_OLD, key, sequence, "it was applied, but its offset is no longer kept", 0);
+    }
+
+    static ContainerException newResendMismatch(WriterKey key, long sequence, long offset) {
+        String reason = "its length or CRC32C differs from that of the stored append at offset " + offset;
+        return newRejection(ErrorCode.RESEND_MISMATCH, key, sequence, reason, offset);
+    }
+
+    static ContainerException newRejection(ErrorCode code, WriterKey key, long sequence, String reason, long offset) {
+        return new ContainerException(
+                code,
+                "sequence " + sequence + " of writer " + key.writerId() + " on segment " + key.segmentId()
+                        + " is refused: " + reason,
+                offset);
+    }
+}

@@ -1,0 +1,190 @@
+package io.epochstore.core.write.command;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.state.epoch.EpochContext;
+import io.epochstore.core.state.segment.CommittedState;
+import io.epochstore.core.state.segment.MemoryAccount;
+import io.epochstore.core.state.segment.Snapshot;
+import io.epochstore.core.write.commit.CommitSettings;
+import io.epochstore.core.write.commit.GroupCommit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Applies an epoch's commands strictly in arrival order. Confined to the epoch's executor.
+ *
+ * <p>The rows that a command lacks start to load when it arrives, so the loads of queued commands overlap. The queue
+ * stops while its head waits for rows or for room in the log; admission to the {@link MemoryAccount} bounds it.
+ */
+public final class CommandProcessor {
+    private static final int MAX_CONCURRENT_LOADS = 4;
+
+    private final EpochContext context;
+    private final CommittedState state;
+    private final GroupCommit log;
+    private final DuplicateResolver duplicateResolver;
+    private final CachedRows rows;
+    private final StateMachine machine;
+    private final Deque<Command<?>> queue = new ArrayDeque<>();
+
+    /** The serial of the first command that waits for each load, started or not. */
+    private final NavigableSet<Long> blockedSerials = new TreeSet<>();
+
+    /** The appends that follow {@code queue}, and have neither a serial nor pinned rows. */
+    private final DeferredAppends deferred;
+
+    private boolean processingScheduled;
+    private long nextSerial = 1;
+    private int runningLoadCount;
+
+    private boolean stopped;
+
+    private record LoadResult(Runnable installRows, Optional<Snapshot.Counters> counters) {}
+
+    /** Takes ownership of {@code log}. */
+    public CommandProcessor(
+            EpochContext context,
+            CommitSettings settings,
+            CommittedState state,
+            NameVersions nameVersions,
+            RowCacheBudget rowBudget,
+            GroupCommit log) {
+        this.context = context;
+        this.state = state;
+        this.log = log;
+        deferred = new DeferredAppends(context, log, this::queueDeferred);
+        rows = new CachedRows(
+                settings.cachedRowCount(),
+                rowBudget.openShare(() -> context.executor().execute(this::processQueue)));
+        duplicateResolver = new DuplicateResolver(context, state);
+        machine = new StateMachine(log, duplicateResolver, context.store().containerId(), nameVersions, rows);
+    }
+
+    /** Takes over an admitted command. */
+    public void submitCommand(Command<?> command) {
+        checkState(!stopped, "epoch %s accepts no more commands", context.epoch());
+        if (!(command instanceof AppendCommand appends && queue.isEmpty() && deferred.tryAdd(appends))) {
+            deferred.drainTo(this::queueCommand);
+            queueCommand(command);
+            scheduleProcessing();
+        }
+    }
+
+    /** Queues the deferred appends. */
+    public void queueDeferred() {
+        deferred.drainTo(this::queueCommand);
+        scheduleProcessing();
+    }
+
+    /** Commands that are already in the executor's queue join this row load and log chunk. */
+    private void scheduleProcessing() {
+        if (!processingScheduled) {
+            processingScheduled = true;
+            context.executor().execute(() -> {
+                processingScheduled = false;
+                processQueue();
+            });
+        }
+    }
+
+    /** Also applies the command if it can, while its rows are in the processor's cache. */
+    private void queueCommand(Command<?> command) {
+        long serial = nextSerial++;
+        queue.addLast(command);
+        boolean loadPlanned = rows.hasUnloadedRows();
+        command.pinRows(rows, serial);
+        if (!loadPlanned && rows.hasUnloadedRows()) {
+            blockedSerials.add(serial);
+            if (command instanceof AppendCommand) {
+                deferred.pauseDeferral();
+            }
+        }
+        applyLoadedCommands();
+    }
+
+    /** Makes all possible progress. Call it after each commit and each published checkpoint. */
+    public void processQueue() {
+        if (stopped) {
+            return;
+        }
+        startLoad();
+        if (!log.hasRoom()) {
+            log.writeIfDue();
+        }
+        applyLoadedCommands();
+        log.writeIfDue();
+        rows.evictRows(log.getCommittedSerial());
+    }
+
+    private void applyLoadedCommands() {
+        long endSerial = blockedSerials.isEmpty() ? nextSerial : blockedSerials.first();
+        for (long serial = nextSerial - queue.size(); serial < endSerial && log.hasRoom(); serial++) {
+            Command<?> command = queue.removeFirst();
+            log.beginRequest(command, serial);
+            command.execute(machine, serial);
+            log.endRequest();
+        }
+    }
+
+    private void startLoad() {
+        if (!rows.hasUnloadedRows() || runningLoadCount == MAX_CONCURRENT_LOADS) {
+            return;
+        }
+        runningLoadCount++;
+        Long blockedSerial = blockedSerials.last();
+        RowLoad load = rows.planLoad();
+        boolean needsCounters = !machine.hasCounters();
+
+        context.startTask("load-rows", () -> readRows(load, needsCounters), result -> {
+            result.installRows().run();
+            result.counters().ifPresent(machine::installCounters);
+            runningLoadCount--;
+            blockedSerials.remove(blockedSerial);
+            processQueue();
+        });
+    }
+
+    /** Blocks. No row is usable without the counters, since every operation needs a commit time. */
+    private LoadResult readRows(RowLoad load, boolean needsCounters) {
+        try {
+            return new LoadResult(
+                    load.readRows(context, state),
+                    needsCounters ? Optional.of(state.read(Snapshot::loadCounters)) : Optional.empty());
+        } catch (CorruptObjectException failure) {
+            return new LoadResult(
+                    () -> load.installFailure(context.damage().toMutationError(failure)), Optional.empty());
+        }
+    }
+
+    /** Stops applying commands, and returns those not applied; the caller fails them or passes them on. */
+    public List<Command<?>> takeUnapplied() {
+        stopped = true;
+        deferred.drainTo(queue::addLast);
+        List<Command<?>> unapplied = List.copyOf(queue);
+        queue.clear();
+        return unapplied;
+    }
+
+    /** After {@link #takeUnapplied()}: commits what can get a log slot now, and fails the rest with {@code refusal}. */
+    public CompletableFuture<Void> drain(ContainerException refusal) {
+        checkState(stopped, "epoch %s still accepts commands", context.epoch());
+        return log.drain(refusal);
+    }
+
+    /** Fails every unanswered command. Idempotent. */
+    public void close(ContainerException refusal) {
+        List<Command<?>> unapplied = takeUnapplied();
+        rows.close();
+        log.close(refusal);
+        duplicateResolver.close(refusal);
+        unapplied.forEach(command -> command.fail(refusal));
+    }
+}

@@ -1,0 +1,45 @@
+package io.epochstore.core.write.command;
+
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.state.segment.Rejections;
+import io.epochstore.core.write.commit.Charges;
+import java.util.OptionalLong;
+
+/** Creates a segment. */
+public final class CreateCommand extends Command<SegmentInfo> {
+    private final String name;
+    private final RetentionPolicy retention;
+    private final long creationToken;
+    private final OptionalLong expectedVersion;
+
+    public CreateCommand(String name, RetentionPolicy retention, long creationToken, OptionalLong expectedVersion) {
+        this.name = name;
+        this.retention = retention;
+        this.creationToken = creationToken;
+        this.expectedVersion = expectedVersion;
+    }
+
+    @Override
+    protected long validate() {
+        Rejections.checkName(name);
+        Rejections.checkAccess(name, getScope());
+        return Charges.CALL_BYTES;
+    }
+
+    @Override
+    void pinRows(CachedRows rows, long serial) {
+        rows.pinName(name, serial);
+    }
+
+    @Override
+    SegmentInfo apply(StateMachine machine, long serial) {
+        return new SegmentInfo(
+                machine.createSegment(name, retention, creationToken, expectedVersion, serial),
+                name,
+                0,
+                0,
+                false,
+                retention);
+    }
+}

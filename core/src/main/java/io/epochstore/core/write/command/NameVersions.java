@@ -1,0 +1,64 @@
+package io.epochstore.core.write.command;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.log.LogHeader;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.state.segment.Rejections;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Recognizes a create request that may precede a deletion of its name, without a stored row for each deleted name.
+ * Confined to the epoch's executor.
+ *
+ * <p>A version is a log slot, and is returned only when all earlier slots have committed. A deletion in that slot or a
+ * later one outdates it for the names with the same hash. A version survives a takeover unless it precedes the inherited
+ * log, because the successor knows no earlier deletions.
+ */
+public final class NameVersions {
+    private static final int HASH_BUCKET_COUNT = 1024;
+
+    /** The limits on journal records and on the live log keep an epoch near 2^21 slots at most. */
+    private static final long VERSIONS_PER_EPOCH = 1L << 28;
+
+    private final long[] minimumVersions = new long[HASH_BUCKET_COUNT];
+
+    /** Recovers the deletions of {@code inheritedLog}, which has every commit from {@code logStart} on. */
+    public NameVersions(LogKey logStart, List<LogHeader> inheritedLog) {
+        Arrays.fill(minimumVersions, toVersion(logStart));
+        for (LogHeader header : inheritedLog) {
+            for (LogOperation operation : header.getControlOperations()) {
+                if (operation instanceof LogOperation.DeleteSegment deletion) {
+                    recordDeletion(deletion.name(), header.key());
+                }
+            }
+        }
+    }
+
+    void recordDeletion(String name, LogKey slot) {
+        minimumVersions[getBucketIndex(name)] = toVersion(slot) + 1;
+    }
+
+    /**
+     * Refuses an outdated {@code version}. The refusal waits for the chunk of {@code openSlot} if that holds a deletion,
+     * so it can already state the version that follows the deletion.
+     */
+    void checkVersion(String name, long version, LogKey openSlot) {
+        long minimumVersion = minimumVersions[getBucketIndex(name)];
+        long currentVersion = Math.max(minimumVersion, toVersion(openSlot));
+        if (version < minimumVersion || version > currentVersion) {
+            throw Rejections.newVersionMismatch("the name '" + name + "'", version, currentVersion);
+        }
+    }
+
+    private static long toVersion(LogKey slot) {
+        checkArgument(slot.offset() < VERSIONS_PER_EPOCH, "offset of %s exceeds %s", slot, VERSIONS_PER_EPOCH);
+        return Math.multiplyExact(slot.epoch(), VERSIONS_PER_EPOCH) + slot.offset();
+    }
+
+    private static int getBucketIndex(String name) {
+        return Math.floorMod(name.hashCode(), HASH_BUCKET_COUNT);
+    }
+}

@@ -1,0 +1,31 @@
+package io.epochstore.core.write.command;
+
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.write.commit.Charges;
+
+/** Deletes the row of a writer whose id will never be opened again. Its result is whether the row existed. */
+public final class RemoveWriterCommand extends Command<Boolean> {
+    private final WriterKey key;
+    private final long generation;
+
+    public RemoveWriterCommand(WriterKey key, long generation) {
+        this.key = key;
+        this.generation = generation;
+    }
+
+    @Override
+    protected long validate() {
+        return Charges.CALL_BYTES;
+    }
+
+    @Override
+    void pinRows(CachedRows rows, long serial) {
+        rows.pinSegment(key.segmentId(), serial);
+        rows.pinWriter(key, serial);
+    }
+
+    @Override
+    Boolean apply(StateMachine machine, long serial) {
+        return machine.removeWriter(key, generation, getScope(), serial);
+    }
+}

@@ -1,0 +1,70 @@
+package io.epochstore.core.write.command;
+
+import com.google.common.collect.Maps;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.state.epoch.EpochContext;
+import io.epochstore.core.state.segment.CommittedState;
+import io.epochstore.core.state.segment.SegmentState;
+import io.epochstore.core.state.segment.Snapshot;
+import io.epochstore.core.state.segment.WriterState;
+import io.epochstore.core.write.command.CachedRows.NameBinding;
+import io.epochstore.runtime.Parallel;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+
+/** The cache entries that one task loads. Only the actions that it returns, and {@link #installFailure}, change them. */
+record RowLoad(
+        RowCache.Load<Long, SegmentState> segments,
+        RowCache.Load<String, NameBinding> names,
+        RowCache.Load<WriterKey, WriterState> writers) {
+    private static final int MAX_CONCURRENT_ROW_READS = 256;
+
+    /**
+     * Reads the rows, and returns the action that installs them on the epoch's executor. Blocks. An unreadable table block
+     * fails only the commands that need one of its rows.
+     */
+    Runnable readRows(EpochContext context, CommittedState state) {
+        List<Runnable> actions = List.of(
+                readRows(context, state, segments, Snapshot::loadSegments),
+                readRows(context, state, writers, Snapshot::loadWriters),
+                readRows(context, state, names, RowLoad::loadNames));
+        return () -> actions.forEach(Runnable::run);
+    }
+
+    private static <K, V> Runnable readRows(
+            EpochContext context,
+            CommittedState state,
+            RowCache.Load<K, V> load,
+            BiFunction<Snapshot, List<K>, Map<K, V>> query) {
+        try {
+            Map<K, V> rows = state.read(snapshot -> query.apply(snapshot, load.getKeys()));
+            return () -> load.install(rows);
+        } catch (CorruptObjectException failure) {
+            if (load.entries().size() <= 1) {
+                return () -> load.installFailure(context.damage().toMutationError(failure));
+            }
+            List<Runnable> actions = Parallel.map(
+                    context.getScheduler(),
+                    "load-row",
+                    MAX_CONCURRENT_ROW_READS,
+                    load.splitByRow(),
+                    row -> readRows(context, state, row, query));
+            return () -> actions.forEach(Runnable::run);
+        }
+    }
+
+    void installFailure(ContainerException failure) {
+        segments.installFailure(failure);
+        names.installFailure(failure);
+        writers.installFailure(failure);
+    }
+
+    private static Map<String, NameBinding> loadNames(Snapshot snapshot, List<String> names) {
+        return Maps.transformValues(
+                snapshot.loadSegmentsByName(names),
+                segment -> new NameBinding(segment.getId(), segment.getCreationToken()));
+    }
+}

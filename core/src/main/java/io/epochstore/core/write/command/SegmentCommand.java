@@ -1,0 +1,98 @@
+package io.epochstore.core.write.command;
+
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.state.segment.Rejections;
+import io.epochstore.core.state.segment.SegmentState;
+import io.epochstore.core.write.commit.Charges;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+
+/** Changes one existing segment. A seal or truncation that is already in effect succeeds without a log operation. */
+public final class SegmentCommand extends Command<SegmentInfo> {
+    private final long segmentId;
+    private final Function<SegmentState, Optional<LogOperation>> planOperation;
+
+    private SegmentCommand(long segmentId, Function<SegmentState, Optional<LogOperation>> planOperation) {
+        this.segmentId = segmentId;
+        this.planOperation = planOperation;
+    }
+
+    public static SegmentCommand forSeal(long segmentId) {
+        return new SegmentCommand(
+                segmentId,
+                segment ->
+                        segment.isSealed() ? Optional.empty() : Optional.of(new LogOperation.SealSegment(segmentId)));
+    }
+
+    public static SegmentCommand forTruncate(long segmentId, long offset) {
+        return new SegmentCommand(segmentId, segment -> planTruncate(segment, offset));
+    }
+
+    /** Truncates only if the segment still has the policy from which {@code offset} was computed. */
+    public static SegmentCommand forRetentionTruncate(long segmentId, long offset, RetentionPolicy expectedPolicy) {
+        return new SegmentCommand(
+                segmentId,
+                segment -> segment.getRetention().equals(expectedPolicy)
+                        ? planTruncate(segment, offset)
+                        : Optional.empty());
+    }
+
+    public static SegmentCommand forSetRetention(
+            long segmentId, RetentionPolicy retention, OptionalLong expectedVersion) {
+        return new SegmentCommand(
+                segmentId,
+                segment -> planSetRetention(segment, retention, expectedVersion.orElse(segment.getRetentionVersion())));
+    }
+
+    public static SegmentCommand forDelete(long segmentId) {
+        return new SegmentCommand(
+                segmentId, segment -> Optional.of(new LogOperation.DeleteSegment(segmentId, segment.getName())));
+    }
+
+    /** An unchanged policy is logged too, because only a new version refuses the delayed copies of earlier requests. */
+    private static Optional<LogOperation> planSetRetention(
+            SegmentState segment, RetentionPolicy retention, long expectedVersion) {
+        long version = segment.getRetentionVersion();
+        if (expectedVersion == version) {
+            return Optional.of(new LogOperation.SetRetention(segment.getId(), retention));
+        }
+        if (expectedVersion >= SegmentRow.FIRST_RETENTION_VERSION
+                && expectedVersion < version
+                && segment.getRetention().equals(retention)) {
+            return Optional.empty();
+        }
+        throw Rejections.newVersionMismatch(
+                "the retention policy of segment " + segment.getId(), expectedVersion, version);
+    }
+
+    private static Optional<LogOperation> planTruncate(SegmentState segment, long offset) {
+        Rejections.checkAtLeast("offset", offset, 0);
+        Rejections.checkWithinLength(segment, offset);
+        return offset <= segment.getStartOffset()
+                ? Optional.empty()
+                : Optional.of(new LogOperation.TruncateSegment(segment.getId(), offset));
+    }
+
+    @Override
+    protected long validate() {
+        return Charges.CALL_BYTES;
+    }
+
+    @Override
+    void pinRows(CachedRows rows, long serial) {
+        rows.pinSegment(segmentId, serial);
+    }
+
+    @Override
+    SegmentInfo apply(StateMachine machine, long serial) {
+        SegmentState segment = machine.requireSegment(segmentId, serial);
+        segment.checkAccess(getScope());
+        SegmentInfo previous = segment.toInfo();
+        planOperation.apply(segment).ifPresent(operation -> machine.changeSegment(segment, operation, serial));
+        return segment.isDeleted() ? previous : segment.toInfo();
+    }
+}

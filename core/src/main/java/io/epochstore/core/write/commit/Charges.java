@@ -1,0 +1,52 @@
+package io.epochstore.core.write.commit;
+
+import com.google.common.base.Utf8;
+import io.epochstore.core.format.log.LogOperation;
+
+/**
+ * What requests and operations are charged to the append budget.
+ *
+ * <p>The budget is sized for payloads, which are in direct memory. Everything else is charged about seven times its heap
+ * size, so that a budget full of tiny requests still fits in the smaller heap.
+ */
+public final class Charges {
+    /** A request that has an RPC call of its own. This also covers its operation, whatever its segment name. */
+    public static final int CALL_BYTES = 18 << 10;
+
+    /** An operation in a log chunk, besides its payload or name. */
+    private static final int OPERATION_BYTES = 768;
+
+    /** The part of that charge that an append returns at its commit, after which only its encoded header remains. */
+    static final int UNCOMMITTED_APPEND_BYTES = 384;
+
+    /** For each byte of a name, which a log chunk's header holds both encoded and decoded. */
+    private static final int NAME_MULTIPLIER = 16;
+
+    /** A batch of appends, until its reply. */
+    private static final int BATCH_BYTES = 4096;
+
+    // An item of a batch and the rows that it pins, until its reply.
+    private static final int APPEND_BYTES = 2048;
+    private static final int OPENING_BYTES = 3072;
+
+    private Charges() {}
+
+    public static long computeForAppends(long appendCount, long payloadBytes) {
+        return Math.max(payloadBytes + appendCount * OPERATION_BYTES, BATCH_BYTES + appendCount * APPEND_BYTES);
+    }
+
+    public static long computeForOpenings(long writerCount) {
+        return CALL_BYTES + writerCount * OPENING_BYTES;
+    }
+
+    /** Returns the part of its request's charge that passes to the log chunk of {@code operation}. */
+    static int computeForOperation(LogOperation operation) {
+        return OPERATION_BYTES
+                + switch (operation) {
+                    case LogOperation.AppendData append -> append.length();
+                    case LogOperation.CreateSegment create -> NAME_MULTIPLIER * Utf8.encodedLength(create.name());
+                    case LogOperation.DeleteSegment delete -> NAME_MULTIPLIER * Utf8.encodedLength(delete.name());
+                    default -> 0;
+                };
+    }
+}

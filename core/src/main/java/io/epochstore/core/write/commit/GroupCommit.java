@@ -1,0 +1,292 @@
+package io.epochstore.core.write.commit;
+
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.log.LogBatch;
+import io.epochstore.core.format.log.LogChunk;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.log.LogWriter;
+import io.epochstore.core.state.epoch.EpochContext;
+import io.epochstore.core.state.epoch.OneShotTimer;
+import io.epochstore.core.state.epoch.OwnershipConfirmer;
+import io.epochstore.core.state.segment.CommittedState;
+import io.epochstore.core.state.segment.LiveChunk;
+import io.epochstore.core.state.segment.MemoryAccount;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects operations into log chunks, and answers requests when it is safe. Confined to the epoch's executor.
+ *
+ * <p>A reply waits for every operation applied before it, and for proof of ownership after its request arrived. The
+ * commit of the open chunk gives both, since its first PUT has not begun. A request that finds no open chunk and adds
+ * nothing to one (a retry or a rejection) waits for an ownership probe and for the chunks already in flight.
+ */
+public final class GroupCommit implements LogWriter.Listener {
+    /** Bounds the part of a log chunk that is not charged to its operations. */
+    private static final int CHUNK_OVERHEAD_BYTES = 256;
+
+    /** A successor holds all headers at once, and owners whose checkpoints fail would each add a budget's worth. */
+    private static final long MAX_HEADER_HEAP_BYTES = 128 << 20;
+
+    private final EpochContext context;
+    private final CommitClock commitClock;
+    private final CommitSettings settings;
+    private final CommitPacer pacer;
+    private final CommittedState state;
+    private final MemoryAccount account;
+    private final OwnershipConfirmer confirmer;
+    private final CommitListener listener;
+    private final LogWriter writer;
+    private final Deque<Group> inFlight = new ArrayDeque<>();
+    private final Set<PendingRequest<?>> unconfirmed = new LinkedHashSet<>();
+    private final OneShotTimer timer;
+    private LogBatch openBatch = new LogBatch();
+    private Group open = new Group();
+
+    private long appliedSerial;
+
+    private @Nullable CompletableFuture<Void> drained;
+    private volatile long committedOffset;
+    private volatile boolean commitPending;
+
+    /** The requests that the commit of one log chunk answers. */
+    private static final class Group {
+        final List<PendingRequest<?>> requests = new ArrayList<>();
+        long firstSerial;
+        long chargedBytes;
+        long payloadBytes;
+        long writeNanos;
+    }
+
+    public GroupCommit(
+            EpochContext context,
+            CommitSettings settings,
+            CommitActivity activity,
+            CommitClock commitClock,
+            CommittedState state,
+            MemoryAccount account,
+            OwnershipConfirmer confirmer,
+            CommitListener listener) {
+        this.context = context;
+        this.commitClock = commitClock;
+        this.settings = settings;
+        this.state = state;
+        this.account = account;
+        this.confirmer = confirmer;
+        this.listener = listener;
+        this.timer = new OneShotTimer(context.executor(), this::writeIfDue);
+        this.pacer = new CommitPacer(
+                settings.policy(), activity, context.environment().clock());
+        this.writer = new LogWriter(
+                context.store(),
+                context.epoch(),
+                context.allocator(),
+                context.getScheduler(),
+                context.executor(),
+                this);
+    }
+
+    /** Returns the lowest uncommitted log slot. Thread-safe. */
+    public long getCommittedOffset() {
+        return committedOffset;
+    }
+
+    /** Returns whether an applied operation is uncommitted. Thread-safe. */
+    public boolean isCommitPending() {
+        return commitPending;
+    }
+
+    /** Returns the highest serial up to which all requests are applied and all their operations committed. */
+    public long getCommittedSerial() {
+        Group oldest = inFlight.isEmpty() ? open : inFlight.getFirst();
+        return oldest.requests.isEmpty() ? appliedSerial : oldest.firstSerial - 1;
+    }
+
+    /** Returns the log slot that an operation added now will have. */
+    public LogKey getOpenSlot() {
+        return new LogKey(context.store().containerId(), context.epoch(), writer.getNextOffset());
+    }
+
+    public boolean hasOpenChunk() {
+        return !openBatch.isEmpty();
+    }
+
+    public boolean hasRoom() {
+        return open.chargedBytes < settings.maxChunkBytes();
+    }
+
+    /** Keeps commit times from decreasing, across epochs too, so that a lookup by time can use binary search. */
+    public void advanceCommitTime(long timeMillis) {
+        commitClock.advanceTo(timeMillis);
+    }
+
+    public void addOperation(LogOperation operation) {
+        openBatch.add(operation);
+        chargeOperation(operation);
+    }
+
+    public void addAppend(LogOperation.AppendData append, ByteBuf payloads, int payloadIndex) {
+        openBatch.addAppend(append, payloads, payloadIndex);
+        open.payloadBytes += append.length();
+        chargeOperation(append);
+    }
+
+    private void chargeOperation(LogOperation operation) {
+        int bytes = Charges.computeForOperation(operation);
+        open.requests.getLast().transferCharge(bytes);
+        open.chargedBytes += bytes;
+    }
+
+    /** Takes over the duty to answer {@code request}. The operations added until {@link #endRequest} belong to it. */
+    public void beginRequest(PendingRequest<?> request, long serial) {
+        if (open.requests.isEmpty()) {
+            open.firstSerial = serial;
+        }
+        open.requests.add(request);
+        appliedSerial = serial;
+    }
+
+    public void endRequest() {
+        commitPending = hasOpenChunk() || !inFlight.isEmpty();
+        if (openBatch.isEmpty()) {
+            replyAfterConfirmation(open.requests.removeLast());
+        } else if (open.chargedBytes >= settings.targetChunkBytes()) {
+            writeIfDue();
+        }
+    }
+
+    private void replyAfterConfirmation(PendingRequest<?> request) {
+        unconfirmed.add(request);
+        request.releasePayloads();
+        long requiredOffset = writer.getNextOffset();
+        context.executeAfter(confirmer.confirmOwnership(), _ -> {
+            if (!unconfirmed.remove(request)) {
+                return;
+            }
+            if (committedOffset >= requiredOffset) {
+                request.onDurable();
+            } else {
+                inFlight.getLast().requests.add(request);
+            }
+        });
+    }
+
+    /** Writes the open chunk if it is due and a slot is available. The first chunk after an idle interval is due at once. */
+    public void writeIfDue() {
+        long waitNanos = computeMaxWaitNanos(open.payloadBytes, open.chargedBytes);
+        if (waitNanos == 0) {
+            writeIfSlotAvailable();
+        } else if (!openBatch.isEmpty()) {
+            timer.startIfIdle(Duration.ofNanos(waitNanos));
+        }
+    }
+
+    /** Returns 0 if a chunk of this size is due, or else how long it waits unless a request triggers its write. */
+    public long computeMaxWaitNanos(long payloadBytes, long chargedBytes) {
+        long delayNanos = pacer.getDelayNanos(payloadBytes);
+        return delayNanos <= 0 || chargedBytes >= settings.targetChunkBytes()
+                ? 0
+                : delayNanos + pacer.getGracePeriod().toNanos();
+    }
+
+    private void writeIfSlotAvailable() {
+        if (openBatch.isEmpty() || !writer.hasCapacity()) {
+            return;
+        }
+        if (isLiveLogFull()) {
+            listener.onLiveLogFull();
+        } else {
+            commitClock.tryAssignTimeMillis().ifPresentOrElse(this::writeOpenChunk, listener::onClockSuspect);
+        }
+    }
+
+    private boolean isLiveLogFull() {
+        int chunkCount = state.getSnapshot().log().size() + inFlight.size();
+        long sizeBytes = state.getLogBytes() + open.chargedBytes + CHUNK_OVERHEAD_BYTES;
+        for (Group group : inFlight) {
+            sizeBytes += group.chargedBytes + CHUNK_OVERHEAD_BYTES;
+        }
+        return chunkCount >= settings.maxLiveLogChunks()
+                || state.getHeaderHeapBytes() >= MAX_HEADER_HEAP_BYTES
+                || (chunkCount > 0 && sizeBytes > settings.maxLiveLogBytes());
+    }
+
+    private void writeOpenChunk(long commitTimeMillis) {
+        timer.cancel();
+        pacer.recordWrite(open.payloadBytes);
+        open.writeNanos = context.environment().clock().nanoTime();
+        writer.write(openBatch, commitTimeMillis);
+        inFlight.addLast(takeOpenGroup());
+        inFlight.getLast().requests.forEach(PendingRequest::releasePayloads);
+    }
+
+    private Group takeOpenGroup() {
+        Group group = open;
+        open = new Group();
+        openBatch = new LogBatch();
+        return group;
+    }
+
+    @Override
+    public void onCommitted(LogChunk content) {
+        Group group = inFlight.removeFirst();
+        long latencyNanos = context.environment().clock().nanoTime() - group.writeNanos;
+        pacer.recordLatency(latencyNanos);
+        long requestBytes = (long) content.header().getAppendCount() * Charges.UNCOMMITTED_APPEND_BYTES;
+        var chunk = new LiveChunk(content, group.chargedBytes - requestBytes, commitClock.readStoreTimeMillis());
+        committedOffset = writer.getCommittedOffset();
+        commitPending = hasOpenChunk() || !inFlight.isEmpty();
+        state.appendChunk(chunk);
+        account.release(requestBytes);
+        group.requests.forEach(PendingRequest::onDurable);
+        listener.onCommitted(chunk, latencyNanos);
+        if (drained != null && inFlight.isEmpty()) {
+            drained.complete(null);
+        }
+    }
+
+    @Override
+    public void onFailed(Throwable cause) {
+        context.failureHandler().accept(cause);
+    }
+
+    /**
+     * Writes the open chunk if a slot is available, or else fails its requests with {@code refusal}. Returns a future
+     * that completes when all written chunks have committed. No request may be applied afterwards.
+     */
+    public CompletableFuture<Void> drain(ContainerException refusal) {
+        writeIfSlotAvailable();
+        failGroup(takeOpenGroup(), refusal);
+        drained = inFlight.isEmpty() ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
+        return drained;
+    }
+
+    /** Fails the requests of written chunks with {@code OUTCOME_UNKNOWN}, and all others with {@code refusal}. */
+    public void close(ContainerException refusal) {
+        timer.cancel();
+        writer.close();
+        var unknown = new ContainerException(
+                ErrorCode.OUTCOME_UNKNOWN, "the request may have been applied: " + refusal.getMessage());
+        while (!inFlight.isEmpty()) {
+            failGroup(inFlight.removeFirst(), unknown);
+        }
+        failGroup(takeOpenGroup(), refusal);
+        unconfirmed.forEach(request -> request.fail(refusal));
+        unconfirmed.clear();
+    }
+
+    private void failGroup(Group group, ContainerException failure) {
+        account.release(group.chargedBytes);
+        group.requests.forEach(request -> request.fail(failure));
+    }
+}

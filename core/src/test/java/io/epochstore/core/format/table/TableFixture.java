@@ -1,0 +1,114 @@
+package io.epochstore.core.format.table;
+
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.runtime.Environment;
+import io.epochstore.simulator.SimulatedObjectStore;
+import io.epochstore.simulator.Simulation;
+import io.epochstore.simulator.TrackingAllocator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A tree on a simulated store. It plays the part of the journal and the collector. */
+public final class TableFixture {
+    public static final int CONTAINER_ID = 3;
+    public static final TableSettings SMALL_SETTINGS = new TableSettings(64, 600, 2, 700, 2);
+
+    private final SimulatedObjectStore objects;
+    private final TrackingAllocator allocator = new TrackingAllocator();
+    private final Environment environment;
+    private final ContainerStore containerStore;
+    private final TableSettings settings;
+    private final List<TableChunkDescriptor> chunks = new ArrayList<>();
+    private TableStore tables;
+    private long nextOffset;
+
+    private TableFixture(Simulation simulation, Environment environment, TableSettings settings) {
+        this.environment = environment;
+        this.settings = settings;
+        objects = new SimulatedObjectStore(simulation);
+        var retrying = new RetryingObjectStore(
+                objects.connect("node", environment, allocator), environment, RetryPolicy.UNLIMITED);
+        containerStore = new ContainerStore(retrying, new UUID(1, 2), CONTAINER_ID);
+        resetCache(64 << 20);
+    }
+
+    /** Runs {@code scenario} in a simulation, and checks that it leaks no buffer. */
+    public static void runScenario(long seed, TableSettings settings, Consumer<TableFixture> scenario) {
+        var simulation = new Simulation(seed);
+        simulation.run(environment -> {
+            var fixture = new TableFixture(simulation, environment, settings);
+            scenario.accept(fixture);
+            environment.scheduler().sleep(Duration.ofMinutes(1));
+            fixture.allocator.assertNoLeaks();
+        });
+    }
+
+    /** Replaces the cache with an empty one, as a takeover does. */
+    public void resetCache(long capacityBytes) {
+        tables = new TableStore(containerStore, environment.scheduler(), new BlockCache(capacityBytes), settings);
+    }
+
+    public TableKey allocateKey() {
+        return new TableKey(CONTAINER_ID, 1, nextOffset++);
+    }
+
+    public TableView openView() {
+        return tables.openView(chunks);
+    }
+
+    public void flushBatch(WriteBatch batch) {
+        chunks.add(tables.flush(batch, allocateKey()));
+    }
+
+    /** Executes and publishes {@code plan}, deletes its inputs, and returns its outputs. */
+    public List<TableChunkDescriptor> executeMerge(MergePlan plan) {
+        List<TableChunkDescriptor> outputs = tables.merge(
+                plan,
+                Stream.generate(this::allocateKey).limit(plan.maxOutputCount()).toList());
+        chunks.removeAll(plan.inputs());
+        chunks.addAll(outputs);
+        tables.evictChunks(plan.getInputKeys());
+        plan.getInputKeys().forEach(key -> getStoredObjects().remove(key.format()));
+        return outputs;
+    }
+
+    /** Runs {@code action} with a constant store latency, and returns the number of serial requests that it waited for. */
+    public long countRoundTrips(Runnable action) {
+        Duration latency = Duration.ofMillis(10);
+        objects.setLatencyModel(_ -> latency);
+        long startNanos = environment.clock().nanoTime();
+        action.run();
+        return Math.ceilDiv(environment.clock().nanoTime() - startNanos, latency.toNanos());
+    }
+
+    public Optional<MergePlan> planMerge() {
+        return tables.planMerge(chunks);
+    }
+
+    /** Returns the mutable list of live chunks. */
+    public List<TableChunkDescriptor> getChunks() {
+        return chunks;
+    }
+
+    public TableStore getTables() {
+        return tables;
+    }
+
+    public SimulatedObjectStore getObjectStore() {
+        return objects;
+    }
+
+    public Map<String, byte[]> getStoredObjects() {
+        return objects.getBackingStore().getObjects();
+    }
+}

@@ -1,0 +1,130 @@
+package io.epochstore.core.recovery;
+
+import static io.epochstore.core.recovery.TakeoverFixture.runScenario;
+import static io.epochstore.core.recovery.TestNode.countOperations;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.layout.BucketBehindException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClaimEvidenceTest {
+    private static void assertRefusedWithoutWrites(TakeoverFixture fixture, TakeoverHint evidence, String expectedKey) {
+        Set<String> storedKeys = Set.copyOf(fixture.getObjects().keySet());
+        for (Consumer<TestNode> step : List.<Consumer<TestNode>>of(
+                node -> node.prefetch(evidence),
+                node -> node.recoverReadOnly(evidence),
+                node -> node.claim(evidence),
+                node -> {
+                    node.recoverReadOnly(TakeoverHint.NONE);
+                    node.claim(evidence);
+                })) {
+            assertThatThrownBy(() -> step.accept(fixture.startNode("contender")))
+                    .isInstanceOf(BucketBehindException.class)
+                    .hasMessageContainingAll(expectedKey + " is missing", "the bucket is behind or has lost an object");
+        }
+        assertThat(fixture.getObjects().keySet()).isEqualTo(storedKeys);
+    }
+
+    @Test
+    void emptyBucketIsRefused() {
+        runScenario(1, fixture -> {
+            TakeoverHint evidence = fixture.startOwner("owner").getEvidence();
+            fixture.getObjects().clear();
+            assertRefusedWithoutWrites(fixture, evidence, "c7/epoch/E1");
+        });
+    }
+
+    @Test
+    void copyWithoutTheLatestEpochIsRefusedUntilItIsComplete() {
+        runScenario(2, fixture -> {
+            fixture.startOwner("first").appendSerially(2);
+            Set<String> copiedKeys = Set.copyOf(fixture.getObjects().keySet());
+            TestNode owner = fixture.startOwner("second");
+            owner.appendSerially(3);
+            Map<String, byte[]> original = Map.copyOf(fixture.getObjects());
+            fixture.getObjects().keySet().retainAll(copiedKeys);
+
+            assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/epoch/E2");
+
+            fixture.getObjects().putAll(original);
+            assertThat(countOperations(fixture.startNode("third").claim(owner.getEvidence())))
+                    .isEqualTo(5);
+        });
+    }
+
+    @Test
+    void recordWithAnotherAttemptIdIsRefusedEvenBelowALaterEpoch() {
+        runScenario(3, fixture -> {
+            fixture.startOwner("first");
+            var evidence = new TakeoverHint(1, 0, 0, new UUID(0, 1));
+            assertRefusedWithoutWrites(fixture, evidence, "c7/epoch/E1");
+            fixture.startOwner("second");
+            assertRefusedWithoutWrites(fixture, evidence, "c7/epoch/E1");
+        });
+    }
+
+    @Test
+    void lostLastLogChunkIsRefused() {
+        runScenario(4, fixture -> {
+            TestNode owner = fixture.startOwner("owner");
+            owner.appendSerially(5);
+            fixture.deleteObject(TakeoverFixture.getLogKey(1, 4));
+            assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/E1/log/O4");
+        });
+    }
+
+    @Test
+    void journalThatLacksTwoRecordsIsRefused() {
+        runScenario(5, fixture -> {
+            TestNode owner = fixture.startOwner("owner");
+            owner.writeJournalRecords(3);
+            fixture.deleteObject(TakeoverFixture.getJournalKey(1, 2));
+            fixture.deleteObject(TakeoverFixture.getJournalKey(1, 3));
+            assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/E1/journal/O2");
+        });
+    }
+
+    @Test
+    void lostRecordBelowALaterEpochStopsNothing() {
+        runScenario(7, fixture -> {
+            List<TakeoverHint> evidence = IntStream.range(0, 12)
+                    .mapToObj(_ -> fixture.startOwner("owner").getEvidence())
+                    .toList();
+            // The search without a hint probes epochs 1 to 8, and then 16.
+            fixture.getObjects().remove("c7/epoch/E8");
+            assertThat(fixture.startNode("next")
+                            .claim(TakeoverHint.NONE)
+                            .journal()
+                            .epoch())
+                    .isEqualTo(13);
+            assertThat(fixture.startNode("last")
+                            .claim(evidence.get(7))
+                            .journal()
+                            .epoch())
+                    .isEqualTo(14);
+        });
+    }
+
+    @Test
+    void evidenceOfCollectedSlotsAndEarlierEpochsIsAccepted() {
+        runScenario(6, fixture -> {
+            TestNode owner = fixture.startOwner("owner");
+            owner.appendSerially(5);
+            TakeoverHint evidence = owner.getEvidence();
+            owner.publishCheckpoint();
+            owner.deleteGarbage();
+            for (String name : List.of("second", "third")) {
+                assertThat(countOperations(fixture.startNode(name).claim(evidence)))
+                        .isEqualTo(5);
+            }
+        });
+    }
+}

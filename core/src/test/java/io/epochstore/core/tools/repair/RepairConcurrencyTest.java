@@ -1,0 +1,149 @@
+package io.epochstore.core.tools.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.tools.inspect.ContainerInspector;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Repairs that are interrupted, or that race with each other and with nodes. */
+class RepairConcurrencyTest {
+    private static final int SEED_COUNT = Integer.getInteger("epochstore.repair.seeds", 2);
+    private static final int STEP_COUNT = 60;
+
+    /** Chooses an object on which the container depends. */
+    enum Target {
+        TABLE,
+        JOURNAL_RECORD,
+        EPOCH_RECORD,
+        LOG_CHUNK,
+        DATA_CHUNK;
+
+        ChunkKey selectKey(ContainerInspector.Version version) {
+            JournalState journal = version.journal();
+            return switch (this) {
+                case TABLE -> journal.tables().getFirst().key();
+                case JOURNAL_RECORD -> version.getJournalEnd().withOffset(journal.offset());
+                case EPOCH_RECORD -> new EpochKey(journal.containerId(), journal.epoch());
+                case LOG_CHUNK -> version.liveLog().getFirst().getHeader().key();
+                case DATA_CHUNK ->
+                    version.metadata().scanAllExtents().toList().getLast().chunk();
+            };
+        }
+    }
+
+    private record DamagedHistory(RepairCluster cluster, RandomHistory history, InjectedDamage damage) {
+        static DamagedHistory create(RepairCluster cluster, Target target) {
+            var history = new RandomHistory(cluster);
+            history.runSteps(STEP_COUNT);
+            cluster.await(history.getContainer().collectNow());
+            history.appendToEachSegment();
+            history.pauseOwner();
+            cluster.sleepMillis(2000);
+            String key = target.selectKey(cluster.recoverVersion()).format();
+            return new DamagedHistory(
+                    cluster,
+                    history,
+                    InjectedDamage.inject(
+                            cluster,
+                            key,
+                            target == Target.DATA_CHUNK
+                                    ? InjectedDamage.Kind.DELETE
+                                    : InjectedDamage.Kind.FLIP_FIRST_BYTE));
+        }
+
+        void checkContainer(Container container, List<RepairReport> reports) {
+            history.resumeFencedOwners();
+            new RepairChecker(cluster, container, history.getSegments(), List.of(damage), reports).checkContainer();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void secondRunCompletesAnInterruptedRepair(Target target) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            var interrupted = new AtomicBoolean(true);
+            for (int createCount = 1; interrupted.get(); createCount++) {
+                var remainingCreates = new AtomicInteger(createCount);
+                RepairCluster.runScenario(seed, cluster -> {
+                    DamagedHistory damaged = DamagedHistory.create(cluster, target);
+                    List<RepairReport> planned = cluster.await(cluster.startRepair(cluster.createOptions(
+                                    List.of(), /* dryRun= */ true, /* releaseQuarantine= */ false))
+                            .reports());
+                    interrupted.set(runUntilKilled(cluster, remainingCreates));
+                    cluster.runRepair();
+                    damaged.checkContainer(cluster.startServingNode().container(), planned);
+                });
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void concurrentRepairsReportEachLossOnce(Target target) {
+        for (int seed = 0; seed < 3 * SEED_COUNT; seed++) {
+            RepairCluster.runScenario(seed, cluster -> {
+                DamagedHistory damaged = DamagedHistory.create(cluster, target);
+                RepairCluster.RepairProcess first = cluster.startRepair();
+                cluster.sleepMillis(cluster.simulation.newRandom().nextInt(3000));
+                List<RepairReport> reports = new ArrayList<>(cluster.runRepair());
+                reports.addAll(cluster.await(first.reports()));
+                assertThat(reports).isNotEmpty();
+                damaged.checkContainer(cluster.startServingNode().container(), reports);
+            });
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void nodeThatKeepsReopeningServesAfterTheRepair(Target target) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            RepairCluster.runScenario(seed, cluster -> {
+                DamagedHistory damaged = DamagedHistory.create(cluster, target);
+                RepairCluster.Node node = cluster.startNode();
+                cluster.sleepMillis(10_000);
+                RepairCluster.RepairProcess repair = cluster.startRepair();
+                for (int poll = 0; poll < 1200; poll++) {
+                    var _ = node.container().listSegments("", "", 1);
+                    cluster.sleepMillis(50);
+                    if (node.container().getTermination().isDone()) {
+                        node = cluster.startNode();
+                    }
+                }
+                assertThat(repair.reports()).isDone();
+                assertThat(node.container().getStatus().state()).isEqualTo(ContainerStatus.State.SERVING);
+                damaged.checkContainer(node.container(), cluster.await(repair.reports()));
+            });
+        }
+    }
+
+    /** Kills a repair as it sends a PUT, and returns false if it finished earlier. Of its many log seals, few count. */
+    private static boolean runUntilKilled(RepairCluster cluster, AtomicInteger remainingCreates) {
+        RepairCluster.RepairProcess repair = cluster.startRepair();
+        var logSealCount = new AtomicInteger();
+        cluster.store.setFaultInjector(request -> {
+            if (request.operation() == StoreRequest.Operation.CREATE
+                    && request.clientName().equals(repair.process().getName())
+                    && (!request.key().contains("/log/") || logSealCount.getAndIncrement() % 300 < 2)
+                    && remainingCreates.decrementAndGet() == 0) {
+                repair.process().kill();
+            }
+            return new StoreFault.None();
+        });
+        while (!repair.process().isKilled() && !repair.reports().isDone()) {
+            cluster.sleepMillis(500);
+        }
+        return repair.process().isKilled();
+    }
+}

@@ -1,0 +1,232 @@
+package io.epochstore.core.tools.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.common.base.Throwables;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.objectstore.ObjectStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Damages each object of a seeded history in turn, repairs the container and compares it with the model.
+ *
+ * <p>{@code -Depochstore.repair.seeds=N} runs N histories, from {@code -Depochstore.repair.firstSeed}.
+ */
+class RepairSimulationTest {
+    private static final int SAMPLES_OF_SEVERAL_OBJECTS = 20;
+    private static final int MAX_SEEDS_TO_FIND_A_DEFECT = 10;
+    private static final int MIN_STEPS = 30;
+    private static final int MAX_STEPS = 200;
+
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("epochstore.repair.firstSeed", 0);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("epochstore.repair.seeds", 2));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void losesOnlyWhatTheDamagedObjectHeld(long seed) {
+        damageEachObject(seed, "/", UnaryOperator.identity(), UnaryOperator.identity());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void losesOnlyWhatSeveralCorruptObjectsHeld(long seed) {
+        for (int sample = 0; sample < SAMPLES_OF_SEVERAL_OBJECTS; sample++) {
+            var random = new SplittableRandom(sample);
+            assertThatCode(() -> RepairCluster.runScenario(seed, cluster -> {
+                        RandomHistory history = runHistory(cluster, seed);
+                        List<String> keys = new ArrayList<>(cluster.getObjects().keySet());
+                        Collections.shuffle(keys, random);
+                        // Tables come first, because their description reads other objects.
+                        List<InjectedDamage> damage = keys.stream()
+                                .limit(keys.size() / 8)
+                                .sorted(Comparator.comparing(key -> !key.contains("/table/")))
+                                .map(key -> InjectedDamage.inject(cluster, key, InjectedDamage.Kind.FLIP_RANDOM_BYTE))
+                                .toList();
+                        List<RepairReport> reports = cluster.runRepair();
+                        Container container = cluster.startServingNode().container();
+                        history.resumeFencedOwners();
+                        new RepairChecker(cluster, container, history.getSegments(), damage, reports).checkContainer();
+                    }))
+                    .as("seed %s, sample %s", seed, sample)
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    /** A repair leaves each row in exactly one chunk, so that no older or newer version can replace a lost one. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void losesOnlyWhatARebuiltTableChunkHeld(long seed) {
+        var tableCount = new AtomicInteger(1);
+        for (int index = 0; index < tableCount.get(); index++) {
+            int tableIndex = index;
+            RepairCluster.runScenario(seed, cluster -> {
+                RandomHistory history = runHistory(cluster, seed);
+                InjectedDamage.inject(cluster, "c3/epoch/E1", InjectedDamage.Kind.FLIP_LAST_BYTE);
+                cluster.runRepair();
+                List<TableChunkDescriptor> tables =
+                        cluster.recoverVersion().journal().tables();
+                tableCount.set(tables.size());
+                cluster.getObjects()
+                        .keySet()
+                        .removeIf(key -> key.contains("/table/")
+                                && tables.stream()
+                                        .noneMatch(table -> table.key().format().equals(key)));
+                String key = tables.get(tableIndex).key().format();
+                checkRepair(
+                        cluster,
+                        history,
+                        InjectedDamage.inject(cluster, key, InjectedDamage.Kind.DELETE),
+                        UnaryOperator.identity());
+            });
+        }
+    }
+
+    @Test
+    void checkFailsIfTheRepairReportsNothing() {
+        assertThat(findFirstFailure("/pack/", UnaryOperator.identity(), _ -> List.of()))
+                .contains("unreported loss");
+    }
+
+    @Test
+    void checkFailsIfTheRepairOverlooksChunks() {
+        assertThat(findFirstFailure("/table/", DefectiveView::hideListedChunks, UnaryOperator.identity()))
+                .contains("excess loss");
+    }
+
+    @Test
+    void checkFailsIfTheRepairDoesNotFence() {
+        assertThat(findFirstFailure("/table/", DefectiveView::dropLogSeals, UnaryOperator.identity()))
+                .containsAnyOf("request to a fenced owner", "permanent seal");
+    }
+
+    private static String findFirstFailure(
+            String keyPart, UnaryOperator<ObjectStore> storeDecorator, UnaryOperator<List<RepairReport>> reportFilter) {
+        try {
+            LongStream.range(0, MAX_SEEDS_TO_FIND_A_DEFECT)
+                    .forEach(seed -> damageEachObject(seed, keyPart, storeDecorator, reportFilter));
+            return "no failure";
+        } catch (AssertionError failure) {
+            return failure.toString();
+        }
+    }
+
+    private static void damageEachObject(
+            long seed,
+            String keyPart,
+            UnaryOperator<ObjectStore> storeDecorator,
+            UnaryOperator<List<RepairReport>> reportFilter) {
+        List<String> keys = new ArrayList<>();
+        RepairCluster.runScenario(seed, cluster -> {
+            runHistory(cluster, seed);
+            cluster.getObjects().keySet().stream()
+                    .filter(key -> key.contains(keyPart))
+                    .forEach(keys::add);
+        });
+        for (String key : keys) {
+            for (InjectedDamage.Kind kind : selectDamageKinds(key)) {
+                try {
+                    RepairCluster.runScenario(seed, cluster -> {
+                        cluster.repairStoreDecorator = storeDecorator;
+                        RandomHistory history = runHistory(cluster, seed);
+                        checkRepair(cluster, history, InjectedDamage.inject(cluster, key, kind), reportFilter);
+                    });
+                } catch (RuntimeException | AssertionError failure) {
+                    throw new AssertionError(
+                            "seed %d, %s of %s: %s".formatted(seed, kind, key, Throwables.getRootCause(failure)),
+                            failure);
+                }
+            }
+        }
+    }
+
+    /** One checksum covers the whole of a journal or epoch record, so the position of a flipped bit does not matter. */
+    private static List<InjectedDamage.Kind> selectDamageKinds(String key) {
+        return key.contains("/journal/") || key.contains("/epoch/")
+                ? List.of(InjectedDamage.Kind.DELETE, InjectedDamage.Kind.FLIP_RANDOM_BYTE)
+                : List.of(InjectedDamage.Kind.values());
+    }
+
+    private static RandomHistory runHistory(RepairCluster cluster, long seed) {
+        var history = new RandomHistory(cluster);
+        history.runSteps(cluster.simulation.newRandom().nextInt(MIN_STEPS, MAX_STEPS));
+        if (seed % 2 == 0) {
+            // Uncollected garbage duplicates most rows and bytes, and would make each loss easy to repair.
+            cluster.await(history.getContainer().collectNow());
+            history.runSteps(cluster.simulation.newRandom().nextInt(MIN_STEPS));
+        }
+        history.stopOwner();
+        return history;
+    }
+
+    private static void checkRepair(
+            RepairCluster cluster,
+            RandomHistory history,
+            InjectedDamage damage,
+            UnaryOperator<List<RepairReport>> reportFilter) {
+        boolean detected =
+                cluster.runFsck().problems().stream().anyMatch(problem -> problem.type() != Problem.Type.LEAKED);
+        // Only a node's report of its position can prove the loss of the last log chunk or epoch record.
+        List<ChunkKey> reportedKeys = !detected && (damage.key() instanceof EpochKey || damage.metadata())
+                ? List.of(damage.key())
+                : List.of();
+        Map<String, byte[]> damagedStore = new TreeMap<>(cluster.getObjects());
+
+        List<RepairReport> planned = runRepair(cluster, reportedKeys, /* dryRun= */ true);
+        assertThat(cluster.getObjects().keySet()).as("objects after a dry run").isEqualTo(damagedStore.keySet());
+        List<RepairReport> reports = runRepair(cluster, reportedKeys, /* dryRun= */ false);
+        assertThat(cluster.getObjects()).as("objects after a repair").containsAllEntriesOf(damagedStore);
+        assertThat(listLosses(planned)).as("losses in the dry run").isEqualTo(listLosses(reports));
+        if (reportedKeys.isEmpty()) {
+            assertThat(!reports.isEmpty()).as("whether a repair was needed").isEqualTo(detected);
+        }
+
+        if (reports.stream().anyMatch(report -> report.epoch() > 0)) {
+            history.resumeFencedOwners();
+        }
+        Set<String> repairedKeys = Set.copyOf(cluster.getObjects().keySet());
+        assertThat(runRepair(cluster, reportedKeys, /* dryRun= */ false))
+                .as("reports of a second repair")
+                .isEmpty();
+        assertThat(cluster.getObjects().keySet())
+                .as("objects after a second repair")
+                .isEqualTo(repairedKeys);
+        Container container = cluster.startServingNode().container();
+        history.resumeFencedOwners();
+        new RepairChecker(cluster, container, history.getSegments(), List.of(damage), reportFilter.apply(reports))
+                .checkContainer();
+    }
+
+    private static List<RepairReport> runRepair(RepairCluster cluster, List<ChunkKey> reportedKeys, boolean dryRun) {
+        return cluster.await(
+                cluster.startRepair(cluster.createOptions(reportedKeys, dryRun, /* releaseQuarantine= */ false))
+                        .reports());
+    }
+
+    private static List<Record> listLosses(List<RepairReport> reports) {
+        return reports.stream()
+                .flatMap(report ->
+                        Stream.<Record>concat(report.lostRanges().stream(), report.uncertainSegments().stream()))
+                .toList();
+    }
+}

@@ -1,0 +1,302 @@
+package io.epochstore.core.tools.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.core.tools.fsck.Problem;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+/** Single cases of damage that {@link RepairSimulationTest} does not produce. */
+class RepairTest {
+    private static final int BLOCK_BYTES = ChunkExtent.BLOCK_BYTES;
+
+    /** A container with the segment "truck". */
+    private static final class Fixture {
+        final RepairCluster cluster;
+        final long segmentId;
+        final ModelSegment.Writer writer;
+        final long generation;
+        RepairCluster.Node owner;
+
+        Fixture(RepairCluster cluster) {
+            this.cluster = cluster;
+            owner = cluster.startServingNode();
+            segmentId = cluster.await(owner.container().createSegment("truck", RetentionPolicy.KEEP_ALL, 0))
+                    .segmentId();
+            writer = new ModelSegment.Writer(new WriterKey(segmentId, new UUID(0, 1)));
+            generation = cluster.openWriter(owner.container(), writer.key).generation();
+        }
+
+        long appendText(String text) {
+            writer.lastSequence++;
+            return cluster.await(RepairCluster.startAppend(
+                    owner.container(), writer.newAppend(generation, writer.lastSequence, text)));
+        }
+
+        String readText(long startOffset, long endOffset) {
+            return cluster.readText(owner.container(), segmentId, startOffset, endOffset);
+        }
+
+        SegmentInfo getInfo() {
+            return cluster.await(owner.container().getSegmentInfo(segmentId));
+        }
+
+        void collectGarbage() {
+            cluster.await(owner.container().collectNow());
+            cluster.await(owner.container().auditNow(Format.FIRST_EPOCH));
+        }
+
+        void replaceOwner() {
+            owner.process().kill();
+            owner = cluster.startServingNode();
+        }
+
+        String getFirstChunkKey() {
+            return cluster.recoverVersion()
+                    .metadata()
+                    .scanAllExtents()
+                    .findFirst()
+                    .orElseThrow()
+                    .chunk()
+                    .format();
+        }
+
+        void damageObject(String key, InjectedDamage.Kind kind) {
+            InjectedDamage.inject(cluster, key, kind);
+        }
+
+        RepairReport repairOnce() {
+            List<RepairReport> reports = cluster.runRepair();
+            assertThat(reports).hasSize(1);
+            replaceOwner();
+            return reports.getFirst();
+        }
+    }
+
+    private static void runScenario(BiConsumer<RepairCluster, Fixture> scenario) {
+        RepairCluster.runScenario(0, cluster -> scenario.accept(cluster, new Fixture(cluster)));
+    }
+
+    @Test
+    void corruptChunkLosesOneBlockAndIsQuarantinedUntilItsRelease() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("a".repeat(BLOCK_BYTES) + "b".repeat(40 * BLOCK_BYTES));
+            fixture.collectGarbage();
+            String key = fixture.getFirstChunkKey();
+            fixture.damageObject(key, InjectedDamage.Kind.FLIP_FIRST_BYTE);
+
+            RepairReport report = fixture.repairOnce();
+
+            assertThat(report.lostRanges())
+                    .containsExactly(new FsckReport.LostRange(fixture.segmentId, "truck", 0, BLOCK_BYTES, key));
+            assertThat(fixture.readText(BLOCK_BYTES, Long.MAX_VALUE)).isEqualTo("b".repeat(40 * BLOCK_BYTES));
+            assertThat(fixture.appendText("c")).isEqualTo(41L * BLOCK_BYTES);
+            fixture.collectGarbage();
+            assertThat(cluster.getObjects()).containsKey(key);
+            assertThat(cluster.runFsck().quarantine())
+                    .extracting(FsckReport.QuarantinedObject::key)
+                    .containsExactly(key);
+
+            RepairOptions release =
+                    cluster.createOptions(List.of(), /* dryRun= */ false, /* releaseQuarantine= */ true);
+            assertThat(cluster.await(cluster.startRepair(release).reports()))
+                    .singleElement()
+                    .returns(List.of(key), RepairReport::releasedObjects)
+                    .returns(List.of(), RepairReport::lostRanges);
+            fixture.replaceOwner();
+            fixture.collectGarbage();
+            assertThat(cluster.getObjects()).doesNotContainKey(key);
+            assertThat(cluster.runFsck())
+                    .returns(List.of(), FsckReport::problems)
+                    .returns(List.of(), FsckReport::quarantine)
+                    .returns(report.lostRanges(), FsckReport::lostRanges);
+        });
+    }
+
+    @Test
+    void rangeThatACheckpointFoundDamagedIsAProblemUntilItIsRepaired() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            String key = cluster.recoverVersion().getLogEnd().format();
+            fixture.appendText("bbb");
+            fixture.appendText("ccc");
+            fixture.damageObject(key, InjectedDamage.Kind.FLIP_LAST_BYTE);
+            fixture.replaceOwner();
+            fixture.collectGarbage();
+            assertThat(cluster.runFsck().problems())
+                    .extracting(Problem::subject)
+                    .containsExactly(key);
+
+            RepairReport report = fixture.repairOnce();
+
+            assertThat(report.lostRanges())
+                    .containsExactly(new FsckReport.LostRange(fixture.segmentId, "truck", 3, 6, key));
+            assertThat(fixture.readText(0, 3) + fixture.readText(6, 9)).isEqualTo("aaaccc");
+            fixture.collectGarbage();
+            assertThat(cluster.runFsck().problems()).isEmpty();
+            assertThat(cluster.getObjects()).containsKey(key);
+        });
+    }
+
+    /** Format 1 collected a record's marks before the next record, so the loss of one record had this result. */
+    @Test
+    void recoversACheckpointWhoseJournalRecordsAndLogAreGone() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            fixture.appendText("bbb");
+            cluster.await(fixture.owner.container().checkpointNow());
+            JournalKey journalEnd = cluster.recoverVersion().getJournalEnd();
+            fixture.owner.process().kill();
+            cluster.getObjects()
+                    .remove(journalEnd.withOffset(journalEnd.offset() - 1).format());
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/log/"));
+            assertThat(cluster.runFsck().missingObjects()).isOne();
+
+            RepairReport report = fixture.repairOnce();
+
+            assertThat(report.uncertainSegments()).isEmpty();
+            fixture.collectGarbage();
+            fixture.appendText("ccc");
+            assertThat(fixture.readText(0, 9)).isEqualTo("aaabbbccc");
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    @Test
+    void waitsForAnOwnerThatHasTheDamagedLogChunkInMemory() {
+        runScenario((cluster, fixture) -> {
+            fixture.collectGarbage();
+            String key = cluster.recoverVersion().getLogEnd().format();
+            fixture.appendText("aaa");
+            fixture.damageObject(key, InjectedDamage.Kind.FLIP_FIRST_BYTE);
+
+            assertThat(cluster.runRepair()).isEmpty();
+            assertThat(fixture.readText(0, 3)).isEqualTo("aaa");
+        });
+    }
+
+    @Test
+    void objectThatReturnsDuringTheRereadsIsNoDamage() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            String key = fixture.getFirstChunkKey();
+            byte[] content = cluster.getObjects().remove(key);
+            cluster.simulation.schedule(
+                    Duration.ofSeconds(3), () -> cluster.getObjects().put(key, content));
+
+            assertThat(cluster.runRepair()).isEmpty();
+            assertThat(fixture.readText(0, 3)).isEqualTo("aaa");
+        });
+    }
+
+    @Test
+    void bytesThatAFencedOwnerWroteOverALostSealStayUnreadable() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            String sealKey = cluster.recoverVersion().getLogEnd().format();
+            RepairCluster.Node successor = cluster.startServingNode();
+            cluster.await(successor.container().collectNow());
+            successor.process().kill();
+            fixture.damageObject(sealKey, InjectedDamage.Kind.DELETE);
+            fixture.appendText("###");
+            fixture.appendText("###");
+
+            RepairReport report = fixture.repairOnce();
+
+            assertThat(report.damagedObjects()).extracting(Problem::subject).containsExactly(sealKey);
+            assertThat(report.quarantinedObjects()).hasSize(1);
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
+            fixture.collectGarbage();
+            assertThat(cluster.getObjects())
+                    .containsKeys(
+                            sealKey, report.quarantinedObjects().getFirst().key());
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    @Test
+    void outdatedRetentionPolicyTruncatesNothing() {
+        runScenario((cluster, fixture) -> {
+            var shortRetention = new RetentionPolicy(60_000, 0);
+            cluster.await(fixture.owner.container().setRetention(fixture.segmentId, shortRetention));
+            fixture.appendText("aaa");
+            String key = cluster.recoverVersion().getLogEnd().format();
+            cluster.await(fixture.owner.container().setRetention(fixture.segmentId, RetentionPolicy.KEEP_ALL));
+            fixture.appendText("bbb");
+            fixture.owner.process().kill();
+            fixture.damageObject(key, InjectedDamage.Kind.DELETE);
+
+            RepairReport report = fixture.repairOnce();
+            cluster.sleepMillis(200_000);
+
+            assertThat(report.uncertainSegments())
+                    .extracting(RepairReport.UncertainSegment::clearedRetention)
+                    .containsExactly(shortRetention);
+            assertThat(fixture.readText(0, 6)).isEqualTo("aaabbb");
+            assertThat(fixture.getInfo().sealed()).isFalse();
+        });
+    }
+
+    @Test
+    void extentRowsAloneRestoreTheirSegment() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.owner.process().kill();
+            fixture.damageObject("c3/epoch/E1", InjectedDamage.Kind.DELETE);
+            // A repair writes the extents and the other rows to separate chunks, as the merges of a large container do.
+            cluster.runRepair();
+            TableChunkDescriptor leadingRows = Collections.min(
+                    cluster.recoverVersion().journal().tables(),
+                    Comparator.comparing(TableChunkDescriptor::firstKey, Arrays::compareUnsigned));
+            fixture.damageObject(leadingRows.key().format(), InjectedDamage.Kind.DELETE);
+
+            fixture.repairOnce();
+
+            assertThat(fixture.getInfo().name()).startsWith("lost+found/");
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
+        });
+    }
+
+    @Test
+    void segmentReturnsUnderLostAndFoundAfterTheLossOfAllTables() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("a".repeat(500));
+            fixture.collectGarbage();
+            fixture.appendText("bbb");
+            fixture.collectGarbage();
+            // The second round loses the tables that the first one wrote.
+            long lastSegmentId = fixture.segmentId;
+            for (int round = 0; round < 2; round++) {
+                fixture.owner.process().kill();
+                cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+
+                assertThat(fixture.repairOnce().lostRanges()).isEmpty();
+
+                assertThat(fixture.getInfo().name()).startsWith("lost+found/" + fixture.segmentId);
+                assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("a".repeat(500) + "bbb");
+                long newId = cluster.await(
+                                fixture.owner.container().createSegment("empty", RetentionPolicy.KEEP_ALL, 0))
+                        .segmentId();
+                assertThat(newId).isGreaterThan(lastSegmentId);
+                lastSegmentId = newId;
+                fixture.collectGarbage();
+            }
+        });
+    }
+}
