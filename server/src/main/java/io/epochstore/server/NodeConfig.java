@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
 import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.server.listener.ListenerLimits;
 import io.epochstore.server.security.ListenerSecurity;
@@ -59,6 +60,7 @@ public record NodeConfig(
         return Member.newBuilder()
                 .setIncarnation(random.nextLong(1, Long.MAX_VALUE))
                 .setNodeId(nodeId)
+                .setFormatVersion(Format.VERSION)
                 .setClientAddress(advertised.toString())
                 .setPeerAddress(requireNonNullElse(peerAddress, advertised).toString())
                 .build();

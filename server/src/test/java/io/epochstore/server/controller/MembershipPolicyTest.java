@@ -49,6 +49,21 @@ class MembershipPolicyTest extends ControllerFixture {
     }
 
     @Test
+    void memberOfOlderFormatIsNotAdmittedAgain() {
+        Assignment.Builder upgraded = assignment.toBuilder();
+        upgraded.getMembersBuilder(0).getMemberBuilder().setFormatVersion(2);
+        assignment = upgraded.build();
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        runForSeconds(30);
+
+        failures.remove(2L);
+        runForSeconds(120);
+
+        assertThat(createView().getLiveMembers()).hasSize(2);
+        assertThat(countContainers(2)).isZero();
+    }
+
+    @Test
     void lostSessionsAloneMoveNothing() {
         registrations.keySet().retainAll(Set.of(1L));
         assertNothingMoves();
