@@ -1,6 +1,7 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.TakeoverHint;
@@ -265,8 +266,12 @@ final class ContainerSimulation {
     /** Polls {@code condition}, and meanwhile replaces owners that were killed or fenced. Returns false on a timeout. */
     private boolean waitUntil(String step, Duration timeout, BooleanSupplier condition) {
         long deadlineMillis = simulation.getTimeMillis() + timeout.toMillis();
+        // A takeover that waits for a lost object would exhaust the event limit before a longer timeout.
+        long damageDeadlineMillis =
+                simulation.getTimeMillis() + FaultSchedule.MAX_FAULT_MILLIS + DAMAGE_CLEARING_TIMEOUT.toMillis();
         while (!condition.getAsBoolean()) {
-            if (simulation.getTimeMillis() >= deadlineMillis) {
+            if (simulation.getTimeMillis() >= deadlineMillis
+                    || (simulation.getTimeMillis() >= damageDeadlineMillis && hasDamagedContainer())) {
                 history.addEvent(new Stalled(step));
                 return false;
             }
@@ -278,6 +283,12 @@ final class ContainerSimulation {
             scheduler.sleep(POLL_INTERVAL);
         }
         return true;
+    }
+
+    private boolean hasDamagedContainer() {
+        return cluster.getContainerIds().stream()
+                .map(cluster::getAssignedInstance)
+                .anyMatch(instance -> instance.container().getStatus().state() == ContainerStatus.State.DAMAGED);
     }
 
     private void recordStoreCheck(boolean settled) {
