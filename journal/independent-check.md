@@ -290,3 +290,65 @@ timed out while connecting, and left an empty history, which fails the check. It
 
 Two scenarios were then made stricter. `zombie` assumed that checkpoints write no segment chunk below 8 MB, although they do from 2 MB; it now stalls the chunk of a
 7 KB segment. `retention` now requires expiry after the store's clock was ahead. Both passed on the same product code, with seeds 21415 and 21416.
+
+## Repetition for stored format 2
+
+The author of this check wrote none of the product. The runs shared one machine with other work, at load averages of up to 94, without
+an AOT cache. Each had 4 cores, except `zombie` and the first four of `faults` (8) and the benchmark (12). No run was repeated.
+
+| Promise | Checked by |
+|---|---|
+| The core and API [guarantees](../docs/guarantees.md) | `faults` for 120 s with 14 segments, `zombie`, `retention`, `all-faults.json` |
+| Of concurrent opens of one writer id, one stays unfenced; within a client, the last | Writers |
+| An altered resend gets `RESEND_MISMATCH` and stops its writer; an identical one gets its original offset | Writers |
+| `flush` and `close` wait although the caller has cancelled or completed the futures | Writers |
+| A listener's checked exception affects no other subscription | Writers |
+| Format 1 opens with a live log, 0.1.0 clients keep working, and an old owner is fenced | Upgrade |
+| Store copies, lost or damaged objects, `repair`, memory budgets, DNS, TLS, idle writers, closed standard input | Not checked |
+
+*Writers* is a separate recorder with 65 threads on three Java clients. For 90 s, three nodes are killed, terminated and paused, and
+containers move and compact. Restarted nodes then serve the read-back. A call may take 30 s.
+
+*Upgrade* runs `record` (100 s), `read-back` and `check` of 29861ca. One of three old nodes is paused and two are killed. Three new nodes
+start on the same ZooKeeper and bucket, and the old node resumes. The new `fsck` found nothing after any upgrade.
+
+| Run and seed | Commit | History entries | Faults | Longest call | Violations |
+|---|---|---|---|---|---|
+| Writers, 31012, as the broken system | 29861ca | 41,168 | 11 | 8.6 s | 39,482, covering all four promises |
+| `faults`, 31002 | c2c4135 | 622,910 | 52 | 14.3 s | 0 |
+| `faults`, 31003 | c2c4135 | 636,296 | 50 | 4.2 s | 0 |
+| `faults`, 31004 | c2c4135 | 563,500 | 53 | 9.6 s | 0 |
+| `retention`, 31001 | c2c4135 | 591,546 | 7 | 58.7 s; a suspension lasts 30 s | 0 |
+| `zombie`, 31005 | c2c4135 | 122,760 | 1 | 8.2 s | 0 |
+| Writers, 31011 | c2c4135 | 18,222 | 13 | 28.1 s | 0; `fsck` reported 1 leaked chunk |
+| Upgrade, 31021: controller paused for 30 s | c2c4135 | 327,051 | | 20.7 s | 0 |
+| Upgrade, 31022: controller paused for 4 s | c2c4135 | 438,142 | | 8.0 s | 0 |
+| Upgrade, 31023: 30 s, node id reused | c2c4135 | 426,624 | | 23.6 s | 0 |
+| Upgrade, 31024: 25 s, new controller killed | c2c4135 | 431,660 | | 128.9 s | **56** of latency |
+| `faults`, 32001 | 5126f67 | 592,801 | 63 | 8.3 s | 0 |
+| Writers, 32011 | 5126f67 | 26,271 | 12 | 13.5 s | 0 |
+| `faults`, 33001 | 58b7507 | 327,587 | 46 | 15.2 s | 0 |
+| `faults`, 33002 | 58b7507 | 441,850 | 50 | 8.0 s | 0 |
+| Writers, 33011 | 58b7507 | 15,731 | 14 | 32.1 s | **110**: 102 of latency, 1 timeout, 7 of the recorder |
+| Upgrade, 33021: as 31024 | 58b7507 | 253,102 | | 27.7 s | 0 |
+| Upgrade, 33022: 4 s, one new node killed | 58b7507 | 317,672 | | 7.8 s | 0 |
+| Upgrade, 33023: 30 s, node id reused, new controller killed | 58b7507 | 275,198 | | 26.2 s | 0 |
+| Upgrade, 33024: 4 s, all new nodes killed | 58b7507 | 336,005 | | 44.7 s | **35** of latency |
+| `all-faults.json`, 33031 | 58b7507 | 410,543 appends | 41 | 9.2 s (append) | 0; the performance figures are invalid |
+
+No run of the new code lost an acknowledged byte or gave a wrong answer.
+
+**31024: containers failed over to the resumed old node (fixed in 58b7507).** The new controller admitted it, and it was the least loaded
+node. It could not open format 2, and two containers stayed unavailable until the run ended. An older member is now not admitted.
+
+**33024: an old node that never left the cluster (not changed).** It resumed before the new nodes had started, and became the controller.
+It then assigned itself a format 2 container of a killed node, which was unavailable until the old process was killed 42 s later.
+Every old process must therefore have exited before the new nodes start.
+
+**33011: all nodes were down (not changed).** The schedule killed all three, and paused two of them during their restarts. The first reached
+ZooKeeper after 17 s and became the controller 8 s later, and the containers served 5 s after that. A peer was paused at the start of those
+8 s, so the join verification may have waited for it; no experiment isolated that. One `closeAndRemove` reached its fixed 30 s timeout.
+The recorder then omitted that writer's seven payloads, which the check reported as never submitted.
+
+**31011: the leaked chunk** was a log chunk of a paused and fenced owner. `fsck` ran about a minute after that takeover, and the run ended
+before an audit had marked the chunk. The run on 29861ca had two leaked objects.
