@@ -25,7 +25,10 @@ final class ReadBufferCompactor extends ChannelInboundHandlerAdapter {
         if (input.readableBytes() > SMALL_BUFFER_BYTES) {
             return ByteToMessageDecoder.COMPOSITE_CUMULATOR.cumulate(allocator, remainder, input);
         }
-        boolean large = remainder instanceof CompositeByteBuf || remainder.capacity() > SMALL_BUFFER_BYTES;
+        // A merge keeps the decoded bytes of the remainder, and doubles its capacity if the input does not fit after
+        // them.
+        boolean large = remainder instanceof CompositeByteBuf
+                || Math.max(remainder.capacity(), remainder.writerIndex() + input.readableBytes()) > SMALL_BUFFER_BYTES;
         return ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(
                 allocator, large ? copyAndRelease(allocator, remainder) : remainder, input);
     }
@@ -38,7 +41,8 @@ final class ReadBufferCompactor extends ChannelInboundHandlerAdapter {
             tls.setCumulator(ReadBufferCompactor::cumulateInput);
         }
         firstRead = false;
-        if (!(message instanceof ByteBuf bytes) || bytes.capacity() <= SMALL_BUFFER_BYTES) {
+        if (!(message instanceof ByteBuf bytes)
+                || (bytes.capacity() <= SMALL_BUFFER_BYTES && bytes.readableBytes() <= MAX_UNDECODED_BYTES)) {
             context.fireChannelRead(message);
             return;
         }
