@@ -10,8 +10,10 @@ import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.emulator.control.LatencyProfile;
 import io.epochstore.emulator.control.Operation;
+import io.epochstore.emulator.control.StoreEvent;
 import io.epochstore.emulator.control.Traffic;
 import java.io.IOException;
+import java.net.Socket;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -115,6 +117,21 @@ class FaultInjectionTest {
         control.removeFault(faultId);
         waitUntil(() -> control.getStatistics().storedObjectCount() == 1);
         assertThat(fixture.getObject("key").body()).isEqualTo("late");
+    }
+
+    @Test
+    void skipsListingAfterItsClientHasDisconnected() throws IOException, InterruptedException {
+        long faultId = control.addFault(FaultRule.of(new FaultAction.Hold()));
+        // A connection's requests execute in order, so the PUT's effect proves that the listing has ended.
+        try (Socket socket = fixture.sendRawBytes(
+                "GET /data?list-type=2 HTTP/1.1\r\n\r\nPUT /data/key HTTP/1.1\r\nContent-Length: 4\r\n\r\nlate")) {
+            waitUntil(() -> control.getMatchCount(faultId) == 1);
+            socket.shutdownOutput();
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+        control.removeFault(faultId);
+        waitUntil(() -> control.getStatistics().storedObjectCount() == 1);
+        assertThat(control.getEvents(0).events()).extracting(StoreEvent::type).doesNotContain(StoreEvent.Type.LISTED);
     }
 
     @Test

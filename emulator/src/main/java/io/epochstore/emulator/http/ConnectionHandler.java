@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Receives the requests of one connection on its event loop, and runs each complete one on a virtual thread. A complete
- * request no longer depends on the connection: it executes even if the client has died.
+ * write no longer depends on the connection: it executes even if the client has died.
  */
 final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);

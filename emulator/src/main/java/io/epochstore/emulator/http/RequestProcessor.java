@@ -19,6 +19,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RequestProcessor {
     private static final Logger LOG = LoggerFactory.getLogger(RequestProcessor.class);
+    private static final Set<Operation> READ_OPERATIONS = Set.of(Operation.GET, Operation.HEAD, Operation.LIST);
 
     private final S3Service service;
     private final LatencyInjector latencies;
@@ -114,6 +116,11 @@ public final class RequestProcessor {
             serviceStartNanos = System.nanoTime();
         }
         ResponseWriter.sleepUntil(serviceStartNanos + latency.getServiceNanos(0) / 2);
+        // A write takes effect even if its client has disconnected, but an abandoned read would only waste CPU.
+        if (READ_OPERATIONS.contains(head.getOperation())
+                && !exchange.getChannel().isActive()) {
+            return;
+        }
         try (Response response = executeCall(exchange, call, faults)) {
             exchange.releaseContent();
             if (head.getOperation() == Operation.GET && response.status() < 300) {

@@ -73,7 +73,7 @@ final class ListObjects {
     /** Collects the page's entries and returns whether more follow. */
     private boolean fillPage(Bucket bucket) {
         Iterator<ObjectInfo> iterator =
-                bucket.listObjects(ObjectInfo.compareKeys(marker, prefix) > 0 ? marker : prefix);
+                bucket.listObjects(prefix, ObjectInfo.compareKeys(marker, prefix) > 0 ? marker : prefix);
         while (iterator.hasNext()) {
             ObjectInfo object = iterator.next();
             if (!object.key().startsWith(prefix)) {
@@ -96,7 +96,7 @@ final class ListObjects {
             }
             // A common prefix can cover millions of keys, so seek past them.
             if (isCommonPrefix && ObjectInfo.compareKeys(entry + MAX_CHARACTER, object.key()) > 0) {
-                iterator = bucket.listObjects(entry + MAX_CHARACTER);
+                iterator = bucket.listObjects(prefix, entry + MAX_CHARACTER);
             }
         }
         return false;

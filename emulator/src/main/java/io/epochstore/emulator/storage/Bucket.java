@@ -42,14 +42,14 @@ public final class Bucket {
         return reader != null || virtual == null ? reader : virtual.openObject(key);
     }
 
-    /** Lists objects as {@link ObjectSource#listObjects} does. */
-    public Iterator<ObjectInfo> listObjects(String firstKey) {
+    /** Lists objects as {@link VirtualObjects#listObjects} does. */
+    public Iterator<ObjectInfo> listObjects(String prefix, String firstKey) {
         VirtualObjects virtual = virtualObjects;
         if (virtual == null) {
             return uploadedObjects.listObjects(firstKey);
         }
         return Iterators.mergeSorted(
-                List.of(uploadedObjects.listObjects(firstKey), virtual.listObjects(firstKey)),
+                List.of(uploadedObjects.listObjects(firstKey), virtual.listObjects(prefix, firstKey)),
                 Comparator.comparing(ObjectInfo::key, ObjectInfo::compareKeys));
     }
 

@@ -1,6 +1,7 @@
 package io.epochstore.emulator.storage;
 
 import java.io.IOException;
+import java.util.Iterator;
 
 /** The objects that clients have uploaded to one bucket. */
 interface UploadedObjects extends ObjectSource {
@@ -10,4 +11,7 @@ interface UploadedObjects extends ObjectSource {
 
     /** Makes all completed deletions durable. */
     void syncDeletions() throws IOException;
+
+    /** Iterates in {@link ObjectInfo#compareKeys} order over the objects whose key is {@code firstKey} or greater. */
+    Iterator<ObjectInfo> listObjects(String firstKey);
 }

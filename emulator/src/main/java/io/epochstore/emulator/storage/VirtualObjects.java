@@ -1,6 +1,7 @@
 package io.epochstore.emulator.storage;
 
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.Optional;
 
 /**
@@ -10,6 +11,12 @@ import java.util.Optional;
 public interface VirtualObjects extends ObjectSource {
 
     boolean containsKey(String key);
+
+    /**
+     * Iterates in {@link ObjectInfo#compareKeys} order over the objects whose key is {@code firstKey} or greater. The
+     * iteration may end anywhere after the last key with {@code prefix}, because finding the next object can be expensive.
+     */
+    Iterator<ObjectInfo> listObjects(String prefix, String firstKey);
 
     /** Returns the number of objects that have not been deleted. */
     long getObjectCount();

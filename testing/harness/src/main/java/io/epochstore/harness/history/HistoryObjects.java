@@ -84,31 +84,44 @@ public final class HistoryObjects implements VirtualObjects {
     }
 
     @Override
-    public Iterator<ObjectInfo> listObjects(String firstKey) {
+    public Iterator<ObjectInfo> listObjects(String prefix, String firstKey) {
         String firstSegmentKey = Objects.requireNonNullElse(segmentsByFirstKey.floorKey(firstKey), firstKey);
-        Iterator<HistorySegment> segments =
-                segmentsByFirstKey.tailMap(firstSegmentKey).values().iterator();
+        Iterator<HistorySegment> segments = segmentsByFirstKey.tailMap(firstSegmentKey).entrySet().stream()
+                .takeWhile(entry ->
+                        entry.getKey().equals(firstSegmentKey) || entry.getKey().startsWith(prefix))
+                .map(Map.Entry::getValue)
+                .iterator();
         return Iterators.concat(Iterators.transform(segments, segment -> listSegment(segment, firstKey)));
     }
 
     /** Offsets in keys are not padded, so only those of equal digit count are in key order. This merges such runs. */
     private Iterator<ObjectInfo> listSegment(HistorySegment segment, String firstKey) {
         List<Iterator<ObjectInfo>> runs = new ArrayList<>();
-        int runStart = 0;
+        int runStart = findUndeletedIndex(segment, 0);
         for (long offsetLimit = 10; runStart < segment.chunkCount(); offsetLimit *= 10) {
-            int runEnd = (int) Math.min(segment.chunkCount(), Math.ceilDiv(offsetLimit, History.CHUNK_BYTES));
+            int runEnd =
+                    Math.clamp(Math.ceilDiv(offsetLimit, History.CHUNK_BYTES), runStart, (int) segment.chunkCount());
             int firstIndex = BinarySearch.findPartitionPoint(
                     runStart,
                     runEnd,
                     index -> ObjectInfo.compareKeys(formatKey(new HistoryChunk(segment, index)), firstKey) < 0);
-            runs.add(IntStream.range(firstIndex, runEnd)
+            runs.add(IntStream.iterate(
+                            findUndeletedIndex(segment, firstIndex),
+                            index -> index < runEnd,
+                            index -> findUndeletedIndex(segment, index + 1))
                     .mapToObj(index -> new HistoryChunk(segment, index))
-                    .filter(this::isPresent)
+                    .filter(this::isInBucket)
                     .map(this::describeChunk)
                     .iterator());
             runStart = runEnd;
         }
         return Iterators.mergeSorted(runs, Comparator.comparing(ObjectInfo::key));
+    }
+
+    /** Skips 64 deleted chunks per step, since a listing may have to pass millions of them. */
+    private synchronized int findUndeletedIndex(HistorySegment segment, int fromIndex) {
+        BitSet deletedChunks = deletedChunksBySegmentId.get(segment.id());
+        return deletedChunks == null ? fromIndex : deletedChunks.nextClearBit(fromIndex);
     }
 
     private Optional<HistoryChunk> findChunk(String key) {

@@ -65,6 +65,25 @@ class HistoryObjectsTest {
     }
 
     @Test
+    void endsListingOfDeletedPrefixWithoutVisitingLaterSegments() throws IOException {
+        VirtualObjects objects =
+                HistoryObjects.createForBucket(HISTORY, "second").orElseThrow();
+        List<String> keys = listKeys(objects, "");
+        String prefix = keys.getFirst().substring(0, keys.getFirst().indexOf("/E1/") + 1);
+        List<String> prefixedKeys =
+                keys.stream().filter(key -> key.startsWith(prefix)).toList();
+        assertThat(objects.listObjects(prefix, prefix))
+                .toIterable()
+                .map(ObjectInfo::key)
+                .isEqualTo(prefixedKeys);
+        for (String key : prefixedKeys) {
+            objects.deleteObject(key);
+        }
+        assertThat(objects.listObjects(prefix, prefix)).isExhausted();
+        assertThat(listKeys(objects, "")).isNotEmpty().isEqualTo(keys.subList(prefixedKeys.size(), keys.size()));
+    }
+
+    @Test
     void contentDependsOnSegmentChunkAndBlock() {
         Stream<ByteBuffer> samples = Stream.of("truck-0", "truck-1")
                 .map(HISTORY::getSegment)
@@ -85,6 +104,6 @@ class HistoryObjectsTest {
     }
 
     private static List<String> listKeys(VirtualObjects objects, String firstKey) {
-        return ImmutableList.copyOf(Iterators.transform(objects.listObjects(firstKey), ObjectInfo::key));
+        return ImmutableList.copyOf(Iterators.transform(objects.listObjects("", firstKey), ObjectInfo::key));
     }
 }
