@@ -1,7 +1,7 @@
 /* One container on a create-once store: pipelined log, journal, takeover, deletion.
  * Any process may pause for any time, and an issued PUT may land again at any time.
  * Each MUTANT_* flag removes one rule of docs/takeover.md and must violate an assertion.
- * Code: owner is LogWriter, JournalWriter and Collector; contender is Takeover with SlotSealer. */
+ * Code: owner is EpochLog, JournalWriter and Collector; contender is Takeover with SlotSealer. */
 
 #ifndef EPOCHS
 #define EPOCHS 2        /* epochs that write; one more can be created */

@@ -28,7 +28,6 @@ import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.log.LogBatch;
 import io.epochstore.core.format.log.LogChunk;
 import io.epochstore.core.format.log.LogOperation;
-import io.epochstore.core.format.log.LogWriter;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.GarbageRow;
@@ -53,7 +52,6 @@ import io.epochstore.simulator.TrackingAllocator;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -222,7 +220,7 @@ record SampleObjects(long base) {
             var journal = new JournalWriter(store, environment, getJournalState());
             environment.scheduler().await(journal.submit(getEdits()));
             environment.scheduler().await(journal.submit(List.of()));
-            writeLogChunk(store, environment.scheduler());
+            writeLogChunk(store);
             writeTableChunk(openTables(store, environment.scheduler()));
             writeChunk(store, getPackKey(), List.of(SEGMENT_ID - 1, SEGMENT_ID));
             writeChunk(store, getSegmentChunkKey(), List.of(SEGMENT_ID));
@@ -243,7 +241,7 @@ record SampleObjects(long base) {
         new Takeover(store, environment).claim("node-3", TakeoverHint.NONE);
     }
 
-    private void writeLogChunk(ContainerStore store, Scheduler scheduler) {
+    private void writeLogChunk(ContainerStore store) {
         var batch = new LogBatch();
         for (LogOperation operation : getOperations(Format.VERSION)) {
             if (operation instanceof LogOperation.AppendData append) {
@@ -252,22 +250,9 @@ record SampleObjects(long base) {
                 batch.add(operation);
             }
         }
-        var committed = new CompletableFuture<LogChunk>();
-        var listener = new LogWriter.Listener() {
-            @Override
-            public void onCommitted(LogChunk chunk) {
-                committed.complete(chunk);
-            }
-
-            @Override
-            public void onFailed(Throwable cause) {
-                committed.completeExceptionally(cause);
-            }
-        };
-        try (var writer = new LogWriter(
-                store, base, new TrackingAllocator(), scheduler, scheduler.newSerialExecutor(), listener)) {
-            writer.write(batch, TIME_MILLIS);
-            scheduler.await(committed).close();
+        var key = new LogKey(store.containerId(), base, 0);
+        try (LogChunk chunk = batch.assembleChunk(store.clusterId(), key, 0, TIME_MILLIS, new TrackingAllocator())) {
+            store.objects().create(key.format(), chunk.bytes());
         }
     }
 

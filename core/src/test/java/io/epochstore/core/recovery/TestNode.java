@@ -13,14 +13,15 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.format.log.LogBatch;
 import io.epochstore.core.format.log.LogChunk;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation.TruncateSegment;
-import io.epochstore.core.format.log.LogWriter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.RetryingObjectStore;
@@ -162,7 +163,10 @@ final class TestNode {
 
     TakeoverHint getHint() {
         Ownership owner = getOwnership();
-        return new TakeoverHint(owner.epoch, owner.journal.getState().offset() + 1, owner.log.getNextOffset());
+        return new TakeoverHint(
+                owner.epoch,
+                owner.journal.getState().offset() + 1,
+                owner.log.getNextSlot().offset());
     }
 
     /** Returns the committed position, with the attempt id that makes it evidence. */
@@ -198,11 +202,11 @@ final class TestNode {
                 .startOffset();
     }
 
-    private final class Ownership implements LogWriter.Listener {
+    private final class Ownership implements EpochLog.Source {
         final long epoch;
         final long recoveredCount;
         final JournalWriter journal;
-        final LogWriter log;
+        final EpochLog log;
         final List<JournalEdit> pendingEdits = new ArrayList<>();
         CompletableFuture<Boolean> nextCommit = new CompletableFuture<>();
         long targetOffset;
@@ -214,7 +218,7 @@ final class TestNode {
             epoch = state.journal().epoch();
             recoveredCount = countOperations(state);
             journal = new JournalWriter(store, environment, state.journal());
-            log = new LogWriter(store, epoch, new TrackingAllocator(), scheduler, executor, this);
+            log = new EpochLog(store, new LogKey(store.containerId(), epoch, 0), scheduler, executor, this);
         }
 
         @Override
@@ -233,12 +237,18 @@ final class TestNode {
         }
 
         void fillWindow() {
-            long endOffset = Math.min(targetOffset, journal.getState().logStart() + Format.MAX_LIVE_LOG_CHUNKS);
-            while (log.hasCapacity() && log.getNextOffset() < endOffset) {
-                var batch = new LogBatch();
-                batch.add(new TruncateSegment(1, recoveredCount + log.getNextOffset()));
-                log.write(batch, 0);
+            log.requestAppend();
+        }
+
+        @Override
+        public @Nullable LogChunk takeChunk(LogKey slot, long committedOffset) {
+            if (slot.offset() >= Math.min(targetOffset, journal.getState().logStart() + Format.MAX_LIVE_LOG_CHUNKS)) {
+                return null;
             }
+            var batch = new LogBatch();
+            batch.add(new TruncateSegment(1, recoveredCount + slot.offset()));
+            log.requestAppend();
+            return batch.assembleChunk(store.clusterId(), slot, committedOffset, 0, new TrackingAllocator());
         }
 
         void publishCheckpoint() {

@@ -27,7 +27,7 @@ public final class LogBatch {
     /**
      * Adds an append, which must start where the segment's previous append in this batch ends.
      *
-     * @param payloads borrowed until {@link LogWriter#write} returns
+     * @param payloads borrowed until {@link #assembleChunk} returns
      * @param payloadIndex the index in {@code payloads} of the append's bytes, whose checksum the caller has verified
      */
     public void addAppend(AppendData append, ByteBuf payloads, int payloadIndex) {
@@ -39,7 +39,7 @@ public final class LogBatch {
     }
 
     /** Copies the header and the payloads into one new buffer. */
-    LogChunk assembleChunk(
+    public LogChunk assembleChunk(
             UUID clusterId, LogKey key, long committedOffset, long commitTimeMillis, ByteBufAllocator allocator) {
         long[] segmentIds = new long[entries.size()];
         for (int index = 0; index < segmentIds.length; index++) {

@@ -3,10 +3,10 @@ package io.epochstore.core.write.commit;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.format.log.LogBatch;
 import io.epochstore.core.format.log.LogChunk;
 import io.epochstore.core.format.log.LogOperation;
-import io.epochstore.core.format.log.LogWriter;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OneShotTimer;
 import io.epochstore.core.state.epoch.OwnershipConfirmer;
@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * commit of the open chunk gives both, since its first PUT has not begun. A request that finds no open chunk and adds
  * nothing to one (a retry or a rejection) waits for an ownership probe and for the chunks already in flight.
  */
-public final class GroupCommit implements LogWriter.Listener {
+public final class GroupCommit implements EpochLog.Source {
     /** Bounds the part of a log chunk that is not charged to its operations. */
     private static final int CHUNK_OVERHEAD_BYTES = 256;
 
@@ -46,7 +47,7 @@ public final class GroupCommit implements LogWriter.Listener {
     private final MemoryAccount account;
     private final OwnershipConfirmer confirmer;
     private final CommitListener listener;
-    private final LogWriter writer;
+    private final EpochLog writer;
     private final Deque<Group> inFlight = new ArrayDeque<>();
     private final Set<PendingRequest<?>> unconfirmed = new LinkedHashSet<>();
     private final OneShotTimer timer;
@@ -87,10 +88,9 @@ public final class GroupCommit implements LogWriter.Listener {
         this.timer = new OneShotTimer(context.executor(), this::writeIfDue);
         this.pacer = new CommitPacer(
                 settings.policy(), activity, context.environment().clock());
-        this.writer = new LogWriter(
+        this.writer = new EpochLog(
                 context.store(),
-                context.epoch(),
-                context.allocator(),
+                new LogKey(context.store().containerId(), context.epoch(), 0),
                 context.getScheduler(),
                 context.executor(),
                 this);
@@ -114,7 +114,7 @@ public final class GroupCommit implements LogWriter.Listener {
 
     /** Returns the log slot that an operation added now will have. */
     public LogKey getOpenSlot() {
-        return new LogKey(context.store().containerId(), context.epoch(), writer.getNextOffset());
+        return writer.getNextSlot();
     }
 
     public boolean hasOpenChunk() {
@@ -168,7 +168,7 @@ public final class GroupCommit implements LogWriter.Listener {
     private void replyAfterConfirmation(PendingRequest<?> request) {
         unconfirmed.add(request);
         request.releasePayloads();
-        long requiredOffset = writer.getNextOffset();
+        long requiredOffset = writer.getNextSlot().offset();
         context.executeAfter(confirmer.confirmOwnership(), _ -> {
             if (!unconfirmed.remove(request)) {
                 return;
@@ -200,14 +200,33 @@ public final class GroupCommit implements LogWriter.Listener {
     }
 
     private void writeIfSlotAvailable() {
-        if (openBatch.isEmpty() || !writer.hasCapacity()) {
-            return;
+        if (!openBatch.isEmpty()) {
+            writer.requestAppend();
+        }
+    }
+
+    @Override
+    public @Nullable LogChunk takeChunk(LogKey slot, long committedOffset) {
+        if (openBatch.isEmpty()) {
+            return null;
         }
         if (isLiveLogFull()) {
             listener.onLiveLogFull();
-        } else {
-            commitClock.tryAssignTimeMillis().ifPresentOrElse(this::writeOpenChunk, listener::onClockSuspect);
+            return null;
         }
+        OptionalLong commitTimeMillis = commitClock.tryAssignTimeMillis();
+        if (commitTimeMillis.isEmpty()) {
+            listener.onClockSuspect();
+            return null;
+        }
+        timer.cancel();
+        pacer.recordWrite(open.payloadBytes);
+        open.writeNanos = context.environment().clock().nanoTime();
+        LogChunk chunk = openBatch.assembleChunk(
+                context.store().clusterId(), slot, committedOffset, commitTimeMillis.getAsLong(), context.allocator());
+        inFlight.addLast(takeOpenGroup());
+        inFlight.getLast().requests.forEach(PendingRequest::releasePayloads);
+        return chunk;
     }
 
     private boolean isLiveLogFull() {
@@ -219,15 +238,6 @@ public final class GroupCommit implements LogWriter.Listener {
         return chunkCount >= settings.maxLiveLogChunks()
                 || state.getHeaderHeapBytes() >= MAX_HEADER_HEAP_BYTES
                 || (chunkCount > 0 && sizeBytes > settings.maxLiveLogBytes());
-    }
-
-    private void writeOpenChunk(long commitTimeMillis) {
-        timer.cancel();
-        pacer.recordWrite(open.payloadBytes);
-        open.writeNanos = context.environment().clock().nanoTime();
-        writer.write(openBatch, commitTimeMillis);
-        inFlight.addLast(takeOpenGroup());
-        inFlight.getLast().requests.forEach(PendingRequest::releasePayloads);
     }
 
     private Group takeOpenGroup() {

@@ -12,13 +12,13 @@ import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.log.LogBatch;
 import io.epochstore.core.format.log.LogChunk;
 import io.epochstore.core.format.log.LogOperation;
-import io.epochstore.core.format.log.LogWriter;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.MetadataView;
@@ -31,7 +31,6 @@ import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.runtime.Scheduler;
-import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreRequest;
@@ -41,7 +40,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -68,7 +66,7 @@ final class SampleStore {
                             .claim("first", TakeoverHint.NONE)
                             .journal());
             environment.scheduler().await(journal.submit(writeChunksAndTable(environment.scheduler(), changeRows)));
-            writeLogChunk(environment.scheduler());
+            writeLogChunk();
             new Takeover(store, environment).claim("second", TakeoverHint.NONE);
         });
     }
@@ -124,20 +122,8 @@ final class SampleStore {
         }
     }
 
-    private void writeLogChunk(Scheduler scheduler) {
-        var committed = new CompletableFuture<LogChunk>();
-        SerialExecutor executor = scheduler.newSerialExecutor();
-        var log = new LogWriter(store, 1, new TrackingAllocator(), scheduler, executor, new LogWriter.Listener() {
-            @Override
-            public void onCommitted(LogChunk chunk) {
-                committed.complete(chunk);
-            }
+    private void writeLogChunk() {
 
-            @Override
-            public void onFailed(Throwable cause) {
-                committed.completeExceptionally(cause);
-            }
-        });
         byte[] payload = new byte[EXTENT_BYTES];
         var batch = new LogBatch();
         batch.addAppend(
@@ -152,7 +138,9 @@ final class SampleStore {
                         Checksums.computeCrc32c(payload, 0, EXTENT_BYTES)),
                 Unpooled.wrappedBuffer(payload),
                 0);
-        executor.execute(() -> log.write(batch, 0));
-        scheduler.await(committed).close();
+        var key = new LogKey(store.containerId(), 1, 0);
+        try (LogChunk chunk = batch.assembleChunk(store.clusterId(), key, 0, 0, new TrackingAllocator())) {
+            store.objects().create(key.format(), chunk.bytes());
+        }
     }
 }

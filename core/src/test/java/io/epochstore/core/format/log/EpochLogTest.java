@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
-class LogWriterTest {
+class EpochLogTest {
     @Test
     void commitsInOrderBelowASealThenFailsOnceAndReleasesAllBuffers() {
         var simulation = new Simulation(1);
@@ -35,7 +35,12 @@ class LogWriterTest {
                     : new StoreFault.None());
             SerialExecutor executor = environment.scheduler().newSerialExecutor();
             var writer =
-                    new LogWriter(store, 1, allocator, environment.scheduler(), executor, new LogWriter.Listener() {
+                    new EpochLog(store, new LogKey(0, 1, 0), environment.scheduler(), executor, new EpochLog.Source() {
+                        @Override
+                        public LogChunk takeChunk(LogKey slot, long committedOffset) {
+                            return new LogBatch().assembleChunk(store.clusterId(), slot, committedOffset, 0, allocator);
+                        }
+
                         @Override
                         public void onCommitted(LogChunk chunk) {
                             committedOffsets.add(chunk.header().key().offset());
@@ -48,13 +53,13 @@ class LogWriterTest {
                         }
                     });
             executor.execute(() -> {
-                while (writer.hasCapacity()) {
-                    writer.write(new LogBatch(), 0);
+                for (int index = 0; index < Format.LOG_WINDOW; index++) {
+                    writer.requestAppend();
                 }
             });
             environment.scheduler().sleep(Duration.ofSeconds(10));
-            assertThat(writer.getNextOffset()).isEqualTo(Format.LOG_WINDOW);
-            assertThat(writer.hasCapacity()).isFalse();
+            writer.requestAppend();
+            assertThat(writer.getNextSlot().offset()).isEqualTo(Format.LOG_WINDOW);
         });
         assertThat(committedOffsets).containsExactly(0L, 1L, 2L, 3L, 4L);
         assertThat(failures).singleElement().isInstanceOf(FencedException.class);
