@@ -45,7 +45,7 @@ final class AppendPipeline {
     AppendPipeline(CallDispatcher dispatcher, RoutingTable routes, ClientConfig config) {
         this.dispatcher = dispatcher;
         this.routes = routes;
-        this.buffer = new AppendBuffer(config.appendBufferBytes, routes.getContainerCount());
+        this.buffer = new AppendBuffer(config.appendBufferBytes);
         this.pacer = new SendPacer(config.linger, dispatcher.getLoop().nanoTime());
         this.lastBulkIndexByContainer = new int[routes.getContainerCount()];
         this.timeout = config.requestTimeout;
@@ -73,9 +73,9 @@ final class AppendPipeline {
      *
      * @throws UnavailableException if the thread is interrupted first
      */
-    boolean reserveMemory(int containerId, int payloadBytes) {
+    boolean reserveMemory(AppendBuffer.Account writer, int payloadBytes) {
         checkState(!getLoop().isLoopThread(), "append would block the client's event loop");
-        AppendBuffer.Waiter waiter = buffer.addWaiter(containerId, payloadBytes);
+        AppendBuffer.Waiter waiter = buffer.addWaiter(writer, payloadBytes);
         NodeTransport.Timer timer = getLoop().schedule(timeout, () -> buffer.cancelWaiter(waiter));
         try {
             getLoop().getCallbacks().awaitAppends(waiter.result());

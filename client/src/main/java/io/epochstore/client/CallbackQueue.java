@@ -20,18 +20,23 @@ final class CallbackQueue {
 
     private final EventLoop loop;
     private final Executor executor;
+    private final BackgroundQueue backgroundCallbacks;
 
     /** One private future for each result of {@link #toCallbackFuture} whose dependent actions have yet to run. */
     private final Set<CompletableFuture<Void>> pendingDeliveries = ConcurrentHashMap.newKeySet();
 
     private final List<Runnable> progressListeners = new ArrayList<>();
     private List<Runnable> batch = new ArrayList<>();
-    private volatile @Nullable Thread callbackThread;
+
+    /** Set while a callback runs. A thread compares it only with itself, so a stale value is harmless. */
+    private @Nullable Thread callbackThread;
+
     private volatile boolean waitingForAppends;
 
     CallbackQueue(EventLoop loop, Executor executor) {
         this.loop = loop;
         this.executor = executor;
+        this.backgroundCallbacks = new BackgroundQueue(executor, loop::nanoTime);
     }
 
     /** Runs {@code callback} on the callback thread, in one batch with the others of this loop task. Loop only. */
@@ -39,18 +44,32 @@ final class CallbackQueue {
         batch.add(callback);
     }
 
+    /** Runs the callback of a read or a subscription. Other callbacks may overtake it. */
+    void executeInBackground(Runnable callback) {
+        backgroundCallbacks.execute(() -> runCallback(callback));
+    }
+
     /** Passes the callbacks of the current loop task to the callback thread. Loop only. */
     void dispatchBatch() {
         if (!batch.isEmpty()) {
             List<Runnable> dispatched = batch;
             batch = new ArrayList<>();
-            executor.execute(() -> runCallbacks(dispatched));
+            executor.execute(() -> dispatched.forEach(this::runCallback));
         }
     }
 
     /** Returns a future for the application that repeats the result of {@code source} on the callback thread. */
-    @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity, as intended.
     <T> CompletableFuture<T> toCallbackFuture(CompletableFuture<T> source) {
+        return repeatResult(source, executor);
+    }
+
+    /** Does what {@link #toCallbackFuture} does, for the result of a read. */
+    <T> CompletableFuture<T> toBackgroundFuture(CompletableFuture<T> source) {
+        return repeatResult(source, backgroundCallbacks);
+    }
+
+    @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity, as intended.
+    private <T> CompletableFuture<T> repeatResult(CompletableFuture<T> source, Executor callbackExecutor) {
         var trigger = new CallbackFuture<Void>(this);
         CompletableFuture<T> result = trigger.thenCompose(unused -> source);
         var delivery = new CompletableFuture<Void>();
@@ -60,7 +79,7 @@ final class CallbackQueue {
             pendingDeliveries.remove(delivery);
             delivery.complete(null);
         };
-        var unused = source.whenComplete((value, failure) -> executor.execute(() -> runCallbacks(List.of(callback))));
+        var unused = source.whenComplete((value, failure) -> callbackExecutor.execute(() -> runCallback(callback)));
         return result;
     }
 
@@ -105,7 +124,7 @@ final class CallbackQueue {
             return;
         }
         var queueEnd = new CompletableFuture<Void>();
-        loop.execute(() -> queueCallback(() -> queueEnd.complete(null)));
+        loop.execute(() -> queueCallback(() -> executeInBackground(() -> queueEnd.complete(null))));
         CompletableFuture<Void> waitEnd = CompletableFuture.allOf(
                 queueEnd, CompletableFuture.allOf(pendingDeliveries.toArray(CompletableFuture<?>[]::new)));
         NodeTransport.Timer timer = loop.schedule(timeout, () -> {
@@ -125,17 +144,15 @@ final class CallbackQueue {
         listeners.forEach(Runnable::run);
     }
 
-    private void runCallbacks(List<Runnable> callbacks) {
+    private void runCallback(Runnable callback) {
         callbackThread = Thread.currentThread();
-        for (Runnable callback : callbacks) {
-            try {
-                callback.run();
-            } catch (Throwable failure) {
-                LOG.error("Uncaught exception in a client callback", failure);
-            }
-            // An interrupt status that one callback leaves set would abort a blocking call of the next.
-            boolean unused = Thread.interrupted();
+        try {
+            callback.run();
+        } catch (Throwable failure) {
+            LOG.error("Uncaught exception in a client callback", failure);
         }
+        // An interrupt status that one callback leaves set would abort a blocking call of the next.
+        boolean unused = Thread.interrupted();
         callbackThread = null;
     }
 }

@@ -84,7 +84,7 @@ public final class ClientConfig {
     }
 
     /**
-     * Sets the memory limit for unacknowledged appends, of which one container can use half. The default is 512 MiB or
+     * Sets the memory limit for unacknowledged appends, of which one writer can use half. The default is 512 MiB or
      * a quarter of the maximum heap, whichever is less.
      */
     @CanIgnoreReturnValue

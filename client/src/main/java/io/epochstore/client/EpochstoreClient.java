@@ -279,7 +279,7 @@ public final class EpochstoreClient implements AutoCloseable {
     public CompletableFuture<ByteString> read(long segmentId, long offset, int maxLength) {
         try {
             RangeRead read = RangeRead.open(dispatcher, routes, segmentId, offset, maxLength, requestTimeout);
-            return callbacks.toCallbackFuture(read.readRemaining(ByteString.EMPTY));
+            return callbacks.toBackgroundFuture(read.readRemaining(ByteString.EMPTY));
         } catch (RequestRefusedException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }

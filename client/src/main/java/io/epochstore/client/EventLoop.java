@@ -19,6 +19,7 @@ final class EventLoop implements Executor {
     private final NodeTransport transport;
     private final Consumer<Throwable> failureHandler;
     private final CallbackQueue callbacks;
+    private final BackgroundQueue backgroundTasks;
 
     /** Set while a task runs. A thread compares it only with itself, so a stale value is harmless. */
     private @Nullable Thread loopThread;
@@ -28,6 +29,7 @@ final class EventLoop implements Executor {
         this.transport = transport;
         this.failureHandler = failureHandler;
         this.callbacks = new CallbackQueue(this, transport::executeCallback);
+        this.backgroundTasks = new BackgroundQueue(this, transport::nanoTime);
     }
 
     CallbackQueue getCallbacks() {
@@ -60,6 +62,11 @@ final class EventLoop implements Executor {
     @Override
     public void execute(Runnable task) {
         transport.execute(() -> runTask(task));
+    }
+
+    /** Runs a task of a read or a subscription. Those of {@link #execute} may overtake it. */
+    void executeInBackground(Runnable task) {
+        backgroundTasks.execute(() -> runGuarded(task));
     }
 
     @CanIgnoreReturnValue
@@ -99,12 +106,18 @@ final class EventLoop implements Executor {
     private void runTask(Runnable task) {
         loopThread = Thread.currentThread();
         try {
-            task.run();
-        } catch (Throwable failure) {
-            failureHandler.accept(failure);
+            runGuarded(task);
         } finally {
             loopThread = null;
             callbacks.dispatchBatch();
+        }
+    }
+
+    private void runGuarded(Runnable task) {
+        try {
+            task.run();
+        } catch (Throwable failure) {
+            failureHandler.accept(failure);
         }
     }
 }

@@ -5,6 +5,7 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.net.ConnectException;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeCall<Q, R> {
     private static final int DEMAND_BATCH = 1024;
 
-    private final EventLoop loop;
+    private final Executor eventExecutor;
     private final String address;
     private final Handler<R> handler;
     private final Observer observer;
@@ -32,7 +33,7 @@ final class NodeCall<Q, R> {
             Metadata headers,
             Handler<R> handler,
             Observer observer) {
-        this.loop = loop;
+        this.eventExecutor = handler.isBackground() ? loop::executeInBackground : loop;
         this.address = address;
         this.handler = handler;
         this.observer = observer;
@@ -135,7 +136,7 @@ final class NodeCall<Q, R> {
         }
 
         private void dispatchEvent(Runnable event) {
-            loop.execute(() -> {
+            eventExecutor.execute(() -> {
                 if (!ended) {
                     event.run();
                 }
@@ -151,6 +152,11 @@ final class NodeCall<Q, R> {
         void onClose(ErrorDetail error);
 
         default void onReady() {}
+
+        /** Returns whether the events of other calls may overtake those of this one. */
+        default boolean isBackground() {
+            return false;
+        }
 
         /** Returns false while the call is an idle stream, whose silence says nothing about the node. */
         default boolean isAwaitingResponse() {

@@ -58,14 +58,14 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
         }
         var read =
                 new RangeRead(dispatcher, routes.getRouteOfSegment(segmentId), segmentId, offset, maxLength, timeout);
-        read.loop.execute(read::start);
+        read.loop.executeInBackground(read::start);
         return read;
     }
 
     /** Returns the next bytes, or none at the end. Callable from any thread, with one call outstanding at a time. */
     CompletableFuture<ByteString> readNext() {
         var next = new CompletableFuture<ByteString>();
-        loop.execute(() -> {
+        loop.executeInBackground(() -> {
             waiter = next;
             if (buffered.isEmpty() && !isFinished()) {
                 startTimeout("read of segment %s at offset %s".formatted(segmentId, nextOffset), timeout);
@@ -85,7 +85,8 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
 
     /** Cancels the read. Thread-safe. */
     void close() {
-        loop.execute(() -> fail(new UnavailableException("read of segment %s is closed".formatted(segmentId))));
+        loop.executeInBackground(
+                () -> fail(new UnavailableException("read of segment %s is closed".formatted(segmentId))));
     }
 
     @Override
@@ -108,6 +109,11 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
             call.cancel();
             call = null;
         }
+    }
+
+    @Override
+    public boolean isBackground() {
+        return true;
     }
 
     @Override

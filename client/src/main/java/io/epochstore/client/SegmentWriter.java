@@ -104,7 +104,7 @@ public final class SegmentWriter implements AutoCloseable {
      */
     public Optional<CompletableFuture<AppendResult>> tryAppend(ByteString payload) {
         validatePayload(payload);
-        if (pipeline.getBuffer().tryReserve(session.containerId, payload.size())) {
+        if (pipeline.getBuffer().tryReserve(session.bufferAccount, payload.size())) {
             return Optional.of(submitReserved(payload, PendingAppend.ANY_OFFSET));
         }
         return pipeline.getBuffer().isClosed()
@@ -167,14 +167,14 @@ public final class SegmentWriter implements AutoCloseable {
 
     private CompletableFuture<AppendResult> reserveAndSubmit(ByteString payload, long expectedOffset) {
         validatePayload(payload);
-        if (pipeline.getBuffer().tryReserve(session.containerId, payload.size())) {
+        if (pipeline.getBuffer().tryReserve(session.bufferAccount, payload.size())) {
             return submitReserved(payload, expectedOffset);
         }
         EpochstoreException rejection = getRejection();
         if (rejection != null) {
             return CompletableFuture.failedFuture(rejection);
         }
-        return pipeline.reserveMemory(session.containerId, payload.size())
+        return pipeline.reserveMemory(session.bufferAccount, payload.size())
                 ? submitReserved(payload, expectedOffset)
                 : failAdmission();
     }
@@ -183,7 +183,7 @@ public final class SegmentWriter implements AutoCloseable {
         int crc32c = PayloadChecksum.computeCrc32c(payload);
         synchronized (this) {
             if (closed || admissionFailure != null || session.getFailure() != null) {
-                pipeline.getBuffer().release(session.containerId, payload.size());
+                pipeline.getBuffer().release(session.bufferAccount, payload.size());
                 return CompletableFuture.failedFuture(requireNonNull(getRejection()));
             }
             var result = new CallbackFuture<AppendResult>(pipeline.getLoop().getCallbacks());

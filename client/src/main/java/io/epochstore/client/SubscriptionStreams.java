@@ -95,6 +95,11 @@ final class SubscriptionStreams {
         }
 
         @Override
+        public boolean isBackground() {
+            return true;
+        }
+
+        @Override
         public void onResponse(SubscribeResponse response) {
             int payloadIndex = 0;
             for (SubscriptionEvent event : response.getEventsList()) {

@@ -43,8 +43,9 @@ final class TailSubscription extends RoutedOperation implements Subscription {
         this.segmentId = segmentId;
         this.listener = listener;
         this.onCallbackThread = executor == null;
-        this.listenerExecutor =
-                executor == null ? loop.getCallbacks()::queueCallback : MoreExecutors.newSequentialExecutor(executor);
+        this.listenerExecutor = executor == null
+                ? loop.getCallbacks()::executeInBackground
+                : MoreExecutors.newSequentialExecutor(executor);
         this.receivedOffset = offset;
         this.deliveredOffset = offset;
         this.windowStartOffset = offset;

@@ -38,6 +38,7 @@ final class WriterSession {
     final UUID writerId;
     final long generation;
     final long lastSequenceAtOpen;
+    final AppendBuffer.Account bufferAccount;
 
     private final AppendPipeline pipeline;
     private final Deque<PendingAppend> window = new ArrayDeque<>(2);
@@ -82,6 +83,7 @@ final class WriterSession {
         this.pipeline = pipeline;
         this.segmentId = segmentId;
         this.containerId = Routing.getContainerOfSegment(segmentId);
+        this.bufferAccount = pipeline.getBuffer().openAccount(containerId);
         this.writerId = writerId;
         this.generation = opened.getGeneration();
         this.lastSequenceAtOpen = opened.getLastSequence();
@@ -307,7 +309,7 @@ final class WriterSession {
     }
 
     private void resolveAppend(PendingAppend append, Runnable completion) {
-        pipeline.getBuffer().release(containerId, append.payload.size());
+        pipeline.getBuffer().release(bufferAccount, append.payload.size());
         append.payload = ByteString.EMPTY;
         pipeline.getLoop().getCallbacks().queueCallback(completion);
         resolvedSequence = append.sequence;
