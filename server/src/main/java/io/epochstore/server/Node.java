@@ -68,7 +68,7 @@ public final class Node implements AutoCloseable {
                 new NettyPeerChannelFactory(eventLoops, config.bindAddress().getAddress(), config.security()));
         this.assembly = new NodeAssembly(
                 self, httpListener.getUrl(self.getClientAddress()), cluster, config.containerConfig(), platform);
-        server.addRefusalListener(assembly.getClientActivity()::recordRefusal);
+        assembly.getClientActivity().setCredentials(config.security().summarizeCredentials());
         this.monitoring = new MonitoringEndpoints(assembly.createMonitoredNode(eventLoops), registry);
         assembly.addReadinessListener(server::setServing);
     }

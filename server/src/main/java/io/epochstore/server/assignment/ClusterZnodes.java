@@ -1,9 +1,11 @@
 package io.epochstore.server.assignment;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.AssignmentChanges;
+import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.server.assignment.ZooKeeperSession.Update;
 import io.epochstore.server.assignment.ZooKeeperSession.Znode;
@@ -24,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads and writes a cluster's znodes: {@code assignment}, its recent {@code changes}, and an ephemeral {@code members/<incarnation>} for each
- * process. Every call blocks and makes one attempt.
+ * Reads and writes a cluster's znodes: {@code assignment}, its recent {@code changes}, and for each process the ephemeral {@code
+ * members/<incarnation>} and {@code heartbeats/<incarnation>}. Every call blocks and makes one attempt.
  */
 final class ClusterZnodes {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterZnodes.class);
@@ -35,6 +37,7 @@ final class ClusterZnodes {
     private final String assignmentPath;
     private final String changesPath;
     private final String membersPath;
+    private final String heartbeatsPath;
     private final Member self;
     private final Watch changesWatch;
     private final Watch registrationsWatch;
@@ -43,16 +46,26 @@ final class ClusterZnodes {
     private AssignmentChanges changes = AssignmentChanges.getDefaultInstance();
     private boolean registrationEnabled;
 
-    ClusterZnodes(ZooKeeperSession session, RandomGenerator random, String clusterId, Member self, Runnable onChange) {
+    ClusterZnodes(
+            ZooKeeperSession session,
+            RandomGenerator random,
+            String clusterId,
+            Member self,
+            Runnable onChange,
+            Runnable onHeartbeatRequest) {
         this.session = session;
         this.random = random;
         this.assignmentPath = ZKPaths.makePath("epochstore", clusterId, "assignment");
         this.changesPath = ZKPaths.makePath("epochstore", clusterId, "changes");
         this.membersPath = ZKPaths.makePath("epochstore", clusterId, "members");
+        this.heartbeatsPath = ZKPaths.makePath("epochstore", clusterId, "heartbeats");
         this.self = self;
         this.changesWatch = new Watch(onChange);
         this.registrationsWatch = new Watch(onChange);
-        this.ownRegistrationWatch = new Watch(onChange);
+        this.ownRegistrationWatch = new Watch(() -> {
+            onChange.run();
+            onHeartbeatRequest.run();
+        });
     }
 
     /** Makes {@link #readView} register this member. */
@@ -114,6 +127,20 @@ final class ClusterZnodes {
     void syncWithLeader() throws Exception {
         session.sync(assignmentPath);
         changesWatch.fired.set(true);
+    }
+
+    /** Returns the last heartbeat that {@code peer} has written, and asks for another by rewriting its registration. */
+    Heartbeat pollHeartbeat(Member peer) throws Exception {
+        Heartbeat heartbeat =
+                Heartbeat.parseFrom(readIfPresent(getHeartbeatPath(peer)).orElse(ByteString.EMPTY));
+        writeIfPresent(getMemberPath(peer.getIncarnation()), peer);
+        return heartbeat;
+    }
+
+    void writeHeartbeat(Heartbeat heartbeat) throws Exception {
+        if (!writeIfPresent(getHeartbeatPath(self), heartbeat)) {
+            createIfAbsent(getHeartbeatPath(self), CreateMode.EPHEMERAL, heartbeat);
+        }
     }
 
     /** Returns when the server has answered one request. */
@@ -203,11 +230,25 @@ final class ClusterZnodes {
     }
 
     private @Nullable Member readMember(long incarnation) throws Exception {
+        Optional<ByteString> data = readIfPresent(getMemberPath(incarnation));
+        return data.isPresent() ? Member.parseFrom(data.get()) : null;
+    }
+
+    private Optional<ByteString> readIfPresent(String path) throws Exception {
         try {
-            return Member.parseFrom(
-                    session.getData(getMemberPath(incarnation), null).data());
+            return Optional.of(session.getData(path, null).data());
         } catch (KeeperException.NoNodeException _) {
-            return null;
+            return Optional.empty();
+        }
+    }
+
+    /** Returns whether the znode exists. */
+    private boolean writeIfPresent(String path, MessageLite content) throws Exception {
+        try {
+            session.setData(List.of(new Update(path, content.toByteString(), ZooKeeperSession.ANY_VERSION)));
+            return true;
+        } catch (KeeperException.NoNodeException _) {
+            return false;
         }
     }
 
@@ -221,6 +262,10 @@ final class ClusterZnodes {
 
     private String getMemberPath(long incarnation) {
         return ZKPaths.makePath(membersPath, HexFormat.of().toHexDigits(incarnation));
+    }
+
+    private String getHeartbeatPath(Member member) {
+        return ZKPaths.makePath(heartbeatsPath, HexFormat.of().toHexDigits(member.getIncarnation()));
     }
 
     /** Records that a znode must be read again. */

@@ -2,6 +2,7 @@ package io.epochstore.server.assignment;
 
 import io.epochstore.core.format.layout.RetentionPause;
 import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.CoalescingTask;
 import io.epochstore.runtime.Environment;
@@ -47,6 +48,7 @@ public final class Coordinator implements AutoCloseable {
     private final AtomicInteger ticksSinceResponse = new AtomicInteger(STALE_TICKS);
     private volatile ClusterView view;
     private volatile boolean registrationsWatched;
+    private volatile Runnable heartbeatRequestListener = () -> {};
 
     public Coordinator(
             ZooKeeperSession session, Environment environment, String clusterId, int containerCount, Member self) {
@@ -56,7 +58,13 @@ public final class Coordinator implements AutoCloseable {
         this.executor = session.getRequestExecutor();
         this.pollTask =
                 new CoalescingTask(executor, this::pollServer, defect -> LOG.error("ZooKeeper poll failed", defect));
-        this.znodes = new ClusterZnodes(session, environment.random(), clusterId, self, this::invalidateView);
+        this.znodes = new ClusterZnodes(
+                session,
+                environment.random(),
+                clusterId,
+                self,
+                this::invalidateView,
+                () -> heartbeatRequestListener.run());
     }
 
     /** Connects and registers in the background. No later view has a retention pause older than {@code storedPause}. */
@@ -164,6 +172,24 @@ public final class Coordinator implements AutoCloseable {
             registrationsWatched = watched;
             invalidateView();
         }
+    }
+
+    /** Returns the last heartbeat that {@code peer} has relayed, or an empty one, and asks it for another. */
+    public CompletableFuture<Heartbeat> pollHeartbeat(Member peer) {
+        return submitRequest(() -> znodes.pollHeartbeat(peer));
+    }
+
+    /** Runs {@code listener}, which must not block, when a peer may have called {@link #pollHeartbeat} for this member. */
+    public void setHeartbeatRequestListener(Runnable listener) {
+        heartbeatRequestListener = listener;
+    }
+
+    /** Writes {@code heartbeat} in the background. A failure is not retried, since the peer polls again. */
+    public void relayHeartbeat(Heartbeat heartbeat) {
+        var _ = submitRequest(() -> {
+            znodes.writeHeartbeat(heartbeat);
+            return heartbeat;
+        });
     }
 
     /** Detects a silent connection sooner than the session timeout does, and retries a failed read. */

@@ -3,7 +3,6 @@ package io.epochstore.server.controller;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
-import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.CoalescingTask;
 import io.epochstore.runtime.Environment;
@@ -50,8 +49,7 @@ public final class ClusterAgent implements AutoCloseable {
     private long tickCount;
     private boolean closed;
 
-    /** The last tick at which this member did not suspect the controller. */
-    private long controllerTrustedTick;
+    private boolean relayRequested;
 
     /** The last tick at which this member was not permitted to replace the controller. */
     private long claimDeniedTick;
@@ -87,13 +85,18 @@ public final class ClusterAgent implements AutoCloseable {
         this.coordinator = coordinator;
         this.loggedView = coordinator.getView();
         this.localMember = localMember;
-        this.detector = new FailureDetector(transport, this::executeUnlessClosed, evaluationTask::schedule);
+        this.detector = new FailureDetector(
+                transport, coordinator::pollHeartbeat, this::executeUnlessClosed, evaluationTask::schedule);
         this.controller = new Controller(this.self);
     }
 
     public void start() {
         heartbeatTask.schedule();
         coordinator.addListener(_ -> evaluationTask.schedule());
+        coordinator.setHeartbeatRequestListener(() -> executeUnlessClosed(() -> {
+            relayRequested = true;
+            heartbeatTask.schedule();
+        }));
         tickTask.schedule();
     }
 
@@ -154,28 +157,24 @@ public final class ClusterAgent implements AutoCloseable {
     }
 
     private void publishHeartbeat() {
-        ClusterView view = coordinator.getView();
-        Heartbeat.Builder heartbeat = localMember
+        Heartbeat heartbeat = localMember
                 .sampleState()
                 .setIncarnation(self)
-                .addAllRefusingPeers(detector.getRefusingPeers())
+                .setSequence(ownHealth.heartbeat().getSequence() + 1)
+                .addAllLostPeers(detector.getLostPeers())
                 .setZookeeperUnreachable(coordinator.isStale())
                 .setResigned(coordinator.isStale()
                         || tickCount - writeFailureTick < FailureDetector.SILENCE_TICKS
-                        || controller.shouldResign(
-                                view, this::getHealth, environment.clock().nanoTime()));
-        heartbeat.setMonitorsAll(Election.isControllerOrStandby(view, self));
-        for (MemberEntry entry : view.assignment().getMembersList()) {
-            long member = entry.getMember().getIncarnation();
-            boolean heard = detector.hasRecentHeartbeat(member);
-            if (heard && !heartbeat.getMonitorsAll()) {
-                heartbeat.addHeardPeers(member);
-            } else if (!heard && heartbeat.getMonitorsAll() && member != self) {
-                heartbeat.addUnheardPeers(member);
-            }
+                        || detector.suspectsSelf()
+                        || controller.mayBeInCrashLoop(
+                                ownMember, environment.clock().nanoTime()))
+                .build();
+        ownHealth = new PeerHealth.Alive(heartbeat);
+        localMember.publishHeartbeat(heartbeat);
+        if (relayRequested) {
+            relayRequested = false;
+            coordinator.relayHeartbeat(heartbeat);
         }
-        ownHealth = new PeerHealth.Alive(heartbeat.build());
-        localMember.publishHeartbeat(ownHealth.heartbeat());
         evaluateCluster();
     }
 
@@ -191,7 +190,7 @@ public final class ClusterAgent implements AutoCloseable {
 
     private void evaluateCluster() {
         if (ownHealth.heartbeat().getZookeeperUnreachable() != coordinator.isStale()
-                || !ownHealth.heartbeat().getRefusingPeersList().equals(detector.getRefusingPeers())) {
+                || !ownHealth.heartbeat().getLostPeersList().equals(detector.getLostPeers())) {
             // Failovers wait for these fields. Publishing them evaluates the cluster again.
             heartbeatTask.schedule();
             return;
@@ -203,8 +202,9 @@ public final class ClusterAgent implements AutoCloseable {
             DecisionLogger.logOwnChanges(ownMember, loggedView, view);
             loggedView = view;
         }
-        detector.setConfirmationRequired(view.getLiveMembers().size() > 2);
-        boolean candidate = pollCandidacy(view);
+        long elected = view.assignment().getController();
+        boolean candidate =
+                detector.isPolled(elected) || getHealth(elected).heartbeat().getResigned();
         detector.setMonitoredPeers(
                 Election.selectMonitoredPeers(view, self, candidate), Election.getMaxNewPeersPerTick(view, self));
         boolean controls = pollControl(view, nowNanos);
@@ -221,17 +221,6 @@ public final class ClusterAgent implements AutoCloseable {
         }
     }
 
-    /** Returns whether the members that precede this one have had time to replace a controller that it suspects. */
-    private boolean pollCandidacy(ClusterView view) {
-        long current = view.assignment().getController();
-        if (Election.mayControl(getHealth(current))
-                && !detector.getRefusingPeers().contains(current)) {
-            controllerTrustedTick = tickCount;
-            return false;
-        }
-        return hasClaimDelayElapsed(view, controllerTrustedTick);
-    }
-
     /** Returns whether this member is the controller or should claim that role now. */
     private boolean pollControl(ClusterView view, long nowNanos) {
         boolean elected = view.assignment().getController() == self;
@@ -239,11 +228,7 @@ public final class ClusterAgent implements AutoCloseable {
             claimDeniedTick = tickCount;
             return elected;
         }
-        return hasClaimDelayElapsed(view, claimDeniedTick);
-    }
-
-    private boolean hasClaimDelayElapsed(ClusterView view, long startTick) {
-        return tickCount - startTick >= Election.getClaimDelayTicks(view, self, this::getHealth);
+        return tickCount - claimDeniedTick >= Election.getClaimDelayTicks(view, self, this::getHealth);
     }
 
     private void writeAssignment(Observation cluster, Assignment next) {

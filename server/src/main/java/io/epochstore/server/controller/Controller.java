@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.HostedContainer;
+import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.heartbeat.PeerHealth;
@@ -106,14 +107,9 @@ final class Controller {
         return election.mayClaim(cluster);
     }
 
-    /** Returns whether this member suspects itself, so that any other member would be a better controller. */
-    boolean shouldResign(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
-        var cluster = new Observation(self, view, peers, nowNanos);
-        return cluster.isInMinority()
-                || cluster.hasUnreachableMember()
-                || view.findMember(self)
-                        .filter(member -> membership.getState(member).mayBeInCrashLoop(nowNanos))
-                        .isPresent();
+    /** Returns whether {@code member} may fail as its predecessor did, so that any other member would be a better controller. */
+    boolean mayBeInCrashLoop(Member member, long nowNanos) {
+        return membership.mayBeInCrashLoop(member, nowNanos);
     }
 
     private void observeMembers(Observation cluster) {

@@ -8,12 +8,9 @@ import io.epochstore.server.heartbeat.FailureDetector;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.math.RoundingMode;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -23,8 +20,6 @@ import java.util.stream.LongStream;
 final class Election {
     /** Members besides the controller that monitor everyone, so that they can act as soon as they succeed it. */
     private static final int STANDBY_COUNT = 2;
-
-    private static final int WITNESS_COUNT = 4;
 
     /** A controller that connected to hundreds of peers at once would miss its own heartbeats. */
     private static final int CONTROLLER_NEW_PEERS_PER_TICK = 64;
@@ -55,21 +50,21 @@ final class Election {
     /**
      * Returns the peers that {@code self} monitors: the controller first, then all others if it controls or stands by.
      *
-     * @param candidate whether {@code self} suspects the controller, and therefore needs its witnesses
+     * @param candidate whether {@code self} suspects the controller. It then monitors the standbys, which may have failed too
      */
     static List<Member> selectMonitoredPeers(ClusterView view, long self, boolean candidate) {
         long controller = view.assignment().getController();
         boolean monitorsAll = isControllerOrStandby(view, self);
-        Set<Long> selected = new HashSet<>(candidate ? selectWitnesses(view, self) : List.of());
-        selected.add(controller);
-        if (streamSuccessors(view).skip(STANDBY_COUNT).limit(1).anyMatch(member -> member == self)) {
-            // Otherwise nobody could contradict a controller that has lost its paths to all standbys.
-            streamSuccessors(view).limit(STANDBY_COUNT).forEach(selected::add);
-        }
+        List<Long> standbys = streamSuccessors(view)
+                .limit(candidate ? STANDBY_COUNT : 0)
+                .boxed()
+                .toList();
         return view.assignment().getMembersList().stream()
                 .map(MemberEntry::getMember)
                 .filter(member -> member.getIncarnation() != self)
-                .filter(member -> monitorsAll || selected.contains(member.getIncarnation()))
+                .filter(member -> monitorsAll
+                        || member.getIncarnation() == controller
+                        || standbys.contains(member.getIncarnation()))
                 .sorted(Comparator.comparing(member -> member.getIncarnation() != controller))
                 .toList();
     }
@@ -105,40 +100,14 @@ final class Election {
         if (controller.isEmpty() || cluster.hasExited(controller.get())) {
             return true;
         }
-        // A member that the controller has failed over is probably the faulty side. If it claimed, the two would
-        // replace each other in turn.
-        boolean live = isSuccessor(cluster.view(), cluster.self());
         return switch (cluster.getHealth(cluster.getController())) {
-            case PeerHealth.Missing.UNKNOWN, PeerHealth.Missing.UNREACHABLE, PeerHealth.Missing.UNRESOLVED -> false;
-            case PeerHealth.Missing.REFUSED -> live && !membership.suspectsSelf(cluster.nowNanos());
+            case PeerHealth.Missing.UNKNOWN -> false;
+            case PeerHealth.Missing.REFUSED -> true;
             case PeerHealth.Missing.SILENT ->
-                live
-                        && !gracePeriod.isRunning(cluster.nowNanos())
-                        && membership.isSilenceConfirmed(controller.get(), cluster.nowNanos())
-                        && hearsHalfOfWitnesses(cluster);
-            case PeerHealth.Alive health ->
-                !mayControl(health) && mayControl(cluster.getHealth(cluster.self())) && hearsHalfOfWitnesses(cluster);
+                !gracePeriod.isRunning(cluster.nowNanos())
+                        && membership.isSilenceConfirmed(controller.get(), cluster.nowNanos());
+            case PeerHealth.Alive health -> !mayControl(health) && mayControl(cluster.getHealth(cluster.self()));
         };
-    }
-
-    /** A member that monitors only the controller could not tell its silence from an isolation of its own. */
-    private static boolean hearsHalfOfWitnesses(Observation cluster) {
-        List<PeerHealth> witnesses = selectWitnesses(cluster.view(), cluster.self()).stream()
-                .map(cluster::getHealth)
-                .filter(health -> !health.equals(PeerHealth.Missing.REFUSED))
-                .toList();
-        return 2 * witnesses.stream().filter(PeerHealth::isAlive).count() >= witnesses.size();
-    }
-
-    /** Returns the live members that follow {@code self} cyclically, so that no member is the witness of many. */
-    private static List<Long> selectWitnesses(ClusterView view, long self) {
-        List<Long> successors = streamSuccessors(view).boxed().toList();
-        int ownIndex = successors.indexOf(self);
-        return IntStream.rangeClosed(1, successors.size())
-                .mapToObj(distance -> successors.get((ownIndex + distance) % successors.size()))
-                .filter(member -> member != self)
-                .limit(WITNESS_COUNT)
-                .toList();
     }
 
     private static LongStream streamSuccessors(ClusterView view) {

@@ -11,6 +11,7 @@ import io.epochstore.server.heartbeat.PeerHealth;
 import io.epochstore.server.placement.Availability;
 import io.epochstore.server.placement.Uptime;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,7 +36,10 @@ final class LiveMembers {
     private final Map<Long, MemberEntry.Builder> entries = new LinkedHashMap<>();
     private final Set<Long> reportedMembers = new HashSet<>();
     private final Set<Long> suspects = new HashSet<>();
+
+    /** The members that lack a token or a grant that another has. */
     private final Set<Long> refusingMembers;
+
     private final Set<Long> impairedMembers;
 
     /** The members that show that the cluster works: they receive appends, and are not impaired. */
@@ -51,8 +55,10 @@ final class LiveMembers {
                 reportedMembers.addAll(cluster.getHealth(entry).heartbeat().getReportedMembersList());
             }
         }
-        this.refusingMembers =
-                selectMembers(member -> cluster.getHealth(member).heartbeat().getRefusesClients());
+        var credentials = new BitSet();
+        entries.keySet().forEach(member -> credentials.or(getCredentials(member)));
+        this.refusingMembers = selectMembers(member ->
+                cluster.getHealth(member).isAlive() && !getCredentials(member).equals(credentials));
         this.impairedMembers = selectMembers(this::isImpaired);
         this.activeMembers = selectMembers(member -> receivesAppends(member) && !isImpaired(member));
     }
@@ -138,16 +144,6 @@ final class LiveMembers {
         suspects.add(member);
     }
 
-    /**
-     * Records that appends stopped when their container moved to {@code member}. A client may treat a refusal as permanent, and
-     * then causes neither another refusal nor the append that would conclude a trial.
-     */
-    void recordStopAtMove(long member) {
-        if (refusingMembers.contains(member)) {
-            getState(member).confirmRefusal(cluster.nowNanos());
-        }
-    }
-
     /** Excludes {@code member}, if it is live. If only some clients cannot use it, it keeps its containers. */
     void recordFault(long member, Exclusion fault) {
         if (!entries.containsKey(member) || isExcluded(member)) {
@@ -185,11 +181,14 @@ final class LiveMembers {
                 || hasUnservedDemand(member)) {
             return Availability.DEGRADED;
         }
-        // Any caller can provoke a refusal, so it only withholds containers, and never moves one or prevents a
-        // failover.
-        boolean refusing = (refusingMembers.contains(member) && 2 * refusingMembers.size() <= entries.size())
-                || getState(member).hasConfirmedRefusal(member, cluster.nowNanos());
+        // During a rolling change of credentials, failover and drain still need these members.
+        boolean refusing = refusingMembers.contains(member) && 2 * refusingMembers.size() <= entries.size();
         return health.isCongested() || refusing ? Availability.CONGESTED : Availability.ACCEPTING;
+    }
+
+    private BitSet getCredentials(long member) {
+        return BitSet.valueOf(
+                cluster.getHealth(member).heartbeat().getCredentialBits().asReadOnlyByteBuffer());
     }
 
     private boolean isImpaired(long member) {

@@ -36,7 +36,7 @@ final class MemberStateMachine {
     private static final Duration MIN_EXCLUSION = MIN_PROBATION.multipliedBy(8);
 
     private final Timer probationPeriod = new Timer();
-    private final Timer refusalPeriod = new Timer();
+
     private Duration probation = Duration.ZERO;
     private State state = State.JOINING;
     private State predecessorState = State.JOINING;
@@ -98,15 +98,6 @@ final class MemberStateMachine {
         doubleProbation(fault == Exclusion.SLOW ? MAX_PROBATION : MIN_EXCLUSION, nowNanos);
     }
 
-    /** Records that the process refuses clients that another member accepts. Only a restart can change its tokens. */
-    void confirmRefusal(long nowNanos) {
-        refusalPeriod.extendDeadline(RETENTION, nowNanos);
-    }
-
-    boolean hasConfirmedRefusal(long member, long nowNanos) {
-        return member == incarnation && refusalPeriod.isRunning(nowNanos);
-    }
-
     void recordHealth(Suspicion newSuspicion, boolean congested, long nowNanos) {
         if (newSuspicion != suspicion) {
             suspicion = newSuspicion;
@@ -161,7 +152,7 @@ final class MemberStateMachine {
         if (!isOnProbation(newIncarnation, nowNanos)) {
             probationPeriod.clear();
         }
-        refusalPeriod.clear();
+
         incarnation = newIncarnation;
         predecessorState = state;
         admissionNanos = nowNanos;

@@ -7,7 +7,6 @@ import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.controller.MemberStateMachine.Suspicion;
 import io.epochstore.server.heartbeat.PeerHealth;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,11 +15,7 @@ import java.util.Map;
 
 /** The rules for admitting, failing and removing members. Not thread-safe. */
 final class MembershipPolicy {
-    /** After a partition, peers reconnect one by one over the detector's 2 s retry interval. */
-    private static final Duration RECONNECTION_PERIOD = Duration.ofSeconds(3);
-
     private final Map<String, MemberStateMachine> statesByNodeId = new HashMap<>();
-    private final Timer selfSuspicion = new Timer();
 
     // Separate, so that a congested path to the store does not delay the failover of a paused member.
     private final FailoverDamping silences = new FailoverDamping();
@@ -52,9 +47,6 @@ final class MembershipPolicy {
             getState(entry.getMember()).applyEntry(entry, entryNanos);
             recordHealth(entry, cluster);
         }
-        if (cluster.isInMinority() || cluster.hasLostStoreAndOnlyPeer() || isFailedOverByAnother(cluster)) {
-            selfSuspicion.extendDeadline(RECONNECTION_PERIOD, nowNanos);
-        }
         statesByNodeId.forEach((nodeId, state) -> {
             if (!entries.containsKey(nodeId)) {
                 state.applyRemoval(nowNanos);
@@ -66,14 +58,14 @@ final class MembershipPolicy {
                         !entries.containsKey(state.getKey()) && state.getValue().isHistoryExpired(nowNanos));
     }
 
-    /** Returns whether the observer was recently the faulty side, so that its observations may be wrong or outdated. */
-    boolean suspectsSelf(long nowNanos) {
-        return selfSuspicion.isRunning(nowNanos);
+    boolean mayBeInCrashLoop(Member member, long nowNanos) {
+        MemberStateMachine state = statesByNodeId.get(member.getNodeId());
+        return state != null && state.mayBeInCrashLoop(nowNanos);
     }
 
     /** Returns whether the silence of {@code member} justifies its failover although it still has a session. */
     boolean isSilenceConfirmed(Member member, long nowNanos) {
-        return !suspectsSelf(nowNanos) && silences.isConfirmed(getState(member).getSuspicionStartNanos(), nowNanos);
+        return silences.isConfirmed(getState(member).getSuspicionStartNanos(), nowNanos);
     }
 
     /** Rewrites the members of {@code next}. At most one process of each node id is live. */
@@ -88,7 +80,7 @@ final class MembershipPolicy {
                 .thenComparing(entry -> !entry.getDraining())
                 .thenComparing(MemberEntry::getLive);
         Map<String, MemberEntry> liveEntries = new HashMap<>();
-        boolean hearsHalf = cluster.hearsHalfOfPeers();
+
         int ownFormatVersion = entries.stream()
                 .map(MemberEntry::getMember)
                 .filter(member -> member.getIncarnation() == cluster.self())
@@ -98,7 +90,7 @@ final class MembershipPolicy {
         entries.stream()
                 // A process that resumes after an upgrade could not open the containers that it received.
                 .filter(entry -> entry.getLive() || entry.getMember().getFormatVersion() >= ownFormatVersion)
-                .filter(entry -> !cluster.hasExited(entry.getMember()) && mayBeLive(entry, hearsHalf, cluster))
+                .filter(entry -> !cluster.hasExited(entry.getMember()) && mayBeLive(entry, cluster))
                 .forEach(entry -> liveEntries.merge(
                         entry.getMember().getNodeId(),
                         entry,
@@ -112,14 +104,6 @@ final class MembershipPolicy {
                 next.addMembers(entry.toBuilder().setLive(false).clearExclusion());
             }
         }
-    }
-
-    private boolean isFailedOverByAnother(Observation cluster) {
-        return cluster.getController() != cluster.self()
-                && cluster.view()
-                        .findMember(cluster.self())
-                        .filter(self -> getState(self).hasFailed(cluster.self()))
-                        .isPresent();
     }
 
     private void recordHealth(MemberEntry entry, Observation cluster) {
@@ -160,17 +144,15 @@ final class MembershipPolicy {
     }
 
     /** A lost session alone never fails a member, because a ZooKeeper outage ends every session. */
-    private boolean mayBeLive(MemberEntry entry, boolean hearsHalf, Observation cluster) {
+    private boolean mayBeLive(MemberEntry entry, Observation cluster) {
         Member member = entry.getMember();
         return switch (cluster.getHealth(entry)) {
             case PeerHealth.Alive health ->
                 !health.hasStoreHealth(StoreHealth.UNREACHABLE)
                         || (entry.getLive() && !isStoreFailureConfirmed(member, cluster));
-            case PeerHealth.Missing.UNKNOWN, PeerHealth.Missing.UNREACHABLE, PeerHealth.Missing.UNRESOLVED ->
-                entry.getLive();
-            case PeerHealth.Missing.SILENT ->
-                entry.getLive() && !(isSilenceConfirmed(member, cluster.nowNanos()) && hearsHalf);
-            case PeerHealth.Missing.REFUSED -> entry.getLive() && suspectsSelf(cluster.nowNanos());
+            case PeerHealth.Missing.UNKNOWN -> entry.getLive();
+            case PeerHealth.Missing.SILENT -> entry.getLive() && !isSilenceConfirmed(member, cluster.nowNanos());
+            case PeerHealth.Missing.REFUSED -> false;
         };
     }
 

@@ -123,9 +123,6 @@ final class ProgressPolicy {
                 .filter(containerId -> arrivals.apply(containerId).hasStopped()
                         && ContainerEntries.isSettledOn(next.getContainers(containerId), member))
                 .toList();
-        if (stoppedIds.stream().map(arrivals::apply).anyMatch(AppendArrivals::hasStoppedAtMove)) {
-            members.recordStopAtMove(member);
-        }
         if (stoppedIds.isEmpty()
                 || cluster.getHealth(member).isWaitingForStore()
                 || members.isDamped()

@@ -19,15 +19,11 @@ public sealed interface PeerHealth {
 
     /** Why there is no recent heartbeat. */
     enum Missing implements PeerHealth {
-        /** The peer is not monitored, or its first heartbeat is not due yet. */
+        /** The peer is not monitored, its first heartbeat is not due yet, or no second source has confirmed its failure. */
         UNKNOWN,
-        /** The peer is paused or partitioned, or the observer cannot connect to it, whatever the error. */
+        /** The peer is paused or partitioned. */
         SILENT,
-        /** It is silent, but another observer hears it, so only the path between the two has failed. */
-        UNREACHABLE,
-        /** It is silent, and the observer cannot resolve its name, which says nothing about the peer. */
-        UNRESOLVED,
-        /** It has crashed: its address refuses the connections of two observers, or belongs to another process. */
+        /** It has crashed: its address refuses connections, or belongs to another process. */
         REFUSED;
 
         @Override

@@ -25,11 +25,9 @@ import io.grpc.Status;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLSession;
 
 /**
@@ -76,7 +74,6 @@ public final class AccessInterceptor implements ServerInterceptor {
     private final ListenerSecurity security;
     private final AccessRefusals unauthenticatedCalls = new AccessRefusals(Status.Code.UNAUTHENTICATED);
     private final AccessRefusals deniedCalls = new AccessRefusals(Status.Code.PERMISSION_DENIED);
-    private final List<Runnable> refusalListeners = new CopyOnWriteArrayList<>();
 
     private record CallAccess(String principal, NameScope scope, boolean forwarded) {}
 
@@ -112,11 +109,6 @@ public final class AccessInterceptor implements ServerInterceptor {
         return new ServerCall.Listener<>() {};
     }
 
-    /** Runs {@code listener}, which must not block, when a call for an owner is refused as {@code UNAUTHENTICATED}. */
-    public void addRefusalListener(Runnable listener) {
-        refusalListeners.add(listener);
-    }
-
     void registerMetrics(MeterRegistry registry) {
         unauthenticatedCalls.registerMetrics(registry);
         deniedCalls.registerMetrics(registry);
@@ -139,9 +131,7 @@ public final class AccessInterceptor implements ServerInterceptor {
                 ? security.authenticateDelegation(session, delegation.get())
                 : security.authenticateCaller(session, authorization);
         if (caller.isEmpty()) {
-            if (isForwardable(method)) {
-                refusalListeners.forEach(Runnable::run);
-            }
+
             return refuseCall(
                     call,
                     unauthenticatedCalls.recordRefusal(call, "a known token or a client certificate is required"));

@@ -114,11 +114,6 @@ public final class RpcServer implements AutoCloseable {
         access.registerMetrics(meters);
     }
 
-    /** See {@link AccessInterceptor#addRefusalListener}. */
-    public void addRefusalListener(Runnable listener) {
-        access.addRefusalListener(listener);
-    }
-
     /** Sets the status that the standard health service reports. */
     public void setServing(boolean serving) {
         health.setStatus(

@@ -3,7 +3,10 @@ package io.epochstore.server.security;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,7 @@ public final class ListenerSecurity {
     public static final ListenerSecurity NONE = new ListenerSecurity(null, Map.of(), Map.of());
 
     private static final String BEARER_PREFIX = "Bearer ";
+    private static final int SUMMARY_BIT_COUNT = 2048;
 
     private final @Nullable TlsIdentity identity;
     private final Map<HashCode, String> principalsByDigest;
@@ -78,6 +82,23 @@ public final class ListenerSecurity {
                 .filter(relay -> relay.hasClusterPermission(Permission.COORDINATE))
                 .map(_ -> identity == null ? Caller.UNRESTRICTED : getCaller(delegation.principal()))
                 .map(caller -> caller.restrictToScope(delegation.scope()));
+    }
+
+    /** Returns a Bloom filter of the tokens and the grants on segments, which shows whether a node lacks one that another has. */
+    public BitSet summarizeCredentials() {
+        List<String> credentials = new ArrayList<>();
+        principalsByDigest.forEach((digest, principal) -> credentials.add(principal + " " + digest));
+        callers.forEach((principal, caller) -> {
+            for (Permission permission : List.of(Permission.READ, Permission.WRITE)) {
+                caller.getScope(permission)
+                        .prefixes()
+                        .forEach(prefix -> credentials.add(principal + " " + permission + " " + prefix));
+            }
+        });
+        var summary = new BitSet();
+        credentials.forEach(text -> summary.set(
+                Math.floorMod(Hashing.sha256().hashUnencodedChars(text).asInt(), SUMMARY_BIT_COUNT)));
+        return summary;
     }
 
     private Caller getCaller(String principal) {

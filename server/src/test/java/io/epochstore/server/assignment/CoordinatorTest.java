@@ -9,6 +9,7 @@ import io.epochstore.core.format.layout.RetentionPause;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.runtime.SystemEnvironment;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.Semaphore;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
@@ -130,11 +132,28 @@ class CoordinatorTest {
     }
 
     @Test
+    void pollRequestsHeartbeatAndReturnsPreviousOne() throws Exception {
+        try (Coordinator coordinator = startCoordinator(1, new RetentionPause(false, 0))) {
+            Member self =
+                    coordinator.getView().registrations().values().iterator().next();
+            var requests = new Semaphore(0);
+            coordinator.setHeartbeatRequestListener(requests::release);
+
+            for (long sequence = 0; sequence < 3; sequence++) {
+                assertThat(coordinator.pollHeartbeat(self).join().getSequence()).isEqualTo(sequence);
+                requests.acquire();
+                coordinator.relayHeartbeat(
+                        Heartbeat.newBuilder().setSequence(sequence + 1).build());
+            }
+        }
+    }
+
+    @Test
     void failedSyncIsReported() throws Exception {
         try (CuratorFramework curator = CuratorFrameworkFactory.newClient(
                 zooKeeper.getAddress().toString(), 6_000, 100, new RetryNTimes(0, 0))) {
-            var znodes =
-                    new ClusterZnodes(new CuratorSession(curator), new Random(1), "cluster", createMember(0), () -> {});
+            var znodes = new ClusterZnodes(
+                    new CuratorSession(curator), new Random(1), "cluster", createMember(0), () -> {}, () -> {});
             curator.start();
             curator.blockUntilConnected();
             znodes.syncWithLeader();

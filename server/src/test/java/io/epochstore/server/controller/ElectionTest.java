@@ -11,8 +11,7 @@ import io.epochstore.server.heartbeat.PeerHealth;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,20 +32,17 @@ class ElectionTest extends ControllerFixture {
     }
 
     @Test
-    void silentControllerIsNotReplacedDirectlyAfterItsClaimOrFromMinority() {
+    void silentControllerIsNotReplacedDirectlyAfterItsClaim() {
         controller = new Controller(3);
         failures.put(1L, PeerHealth.Missing.SILENT);
         assertThat(mayClaimWithinSeconds(1)).isFalse();
         assertThat(mayClaimWithinSeconds(1)).isTrue();
-
-        failures.put(2L, PeerHealth.Missing.SILENT);
-        assertThat(mayClaimWithinSeconds(10)).isFalse();
     }
 
     @Test
-    void memberDoesNotReplaceControllerThatItsWitnessHears() {
+    void memberDoesNotReplaceControllerWhoseFailureIsUnconfirmed() {
         controller = new Controller(3);
-        failures.put(1L, PeerHealth.Missing.UNREACHABLE);
+        failures.put(1L, PeerHealth.Missing.UNKNOWN);
         storeHealths.put(3L, StoreHealth.SUSPECT);
         assertThat(mayClaimWithinSeconds(60)).isFalse();
 
@@ -69,36 +65,7 @@ class ElectionTest extends ControllerFixture {
     }
 
     @Test
-    void partitionedMemberDoesNotReplaceController() {
-        failures.put(2L, PeerHealth.Missing.SILENT);
-        runStep();
-        controller = new Controller(2);
-        failures.clear();
-        failures.put(1L, PeerHealth.Missing.SILENT);
-
-        assertThat(mayClaimWithinSeconds(60)).isFalse();
-    }
-
-    @Test
-    void memberThatMonitorsOnlyControllerClaimsOnlyIfItReachesItsWitnesses() {
-        registerMember(4, "node-4");
-        runStep();
-        controller = new Controller(4);
-        failures.putAll(
-                Map.of(1L, PeerHealth.Missing.SILENT, 2L, PeerHealth.Missing.UNKNOWN, 3L, PeerHealth.Missing.UNKNOWN));
-        assertThat(mayClaimWithinSeconds(60)).isFalse();
-
-        failures.remove(2L);
-        assertThat(mayClaimWithinSeconds(0)).isTrue();
-
-        failures.putAll(Map.of(1L, PeerHealth.Missing.REFUSED, 2L, PeerHealth.Missing.UNKNOWN));
-        assertThat(mayClaimWithinSeconds(0)).isTrue();
-        assertThat(Election.getClaimDelayTicks(createView(), 4, this::getHealth))
-                .isEqualTo(2);
-    }
-
-    @Test
-    void candidateMonitorsFourWitnessesInLargeCluster() {
+    void candidateAlsoMonitorsStandbys() {
         for (long member = 4; member <= 10; member++) {
             registerMember(member, "node-" + member);
             runStep();
@@ -109,7 +76,7 @@ class ElectionTest extends ControllerFixture {
                 .containsExactly(1L);
         assertThat(Election.selectMonitoredPeers(createView(), 8, true))
                 .map(Member::getIncarnation)
-                .containsExactly(1L, 2L, 3L, 9L, 10L);
+                .containsExactly(1L, 2L, 3L);
     }
 
     @Test
@@ -127,54 +94,15 @@ class ElectionTest extends ControllerFixture {
     }
 
     @Test
-    void controllerResignsAndFailsNobodyOverIfMostPeersFailWithAnyError() {
-        failures.put(2L, PeerHealth.Missing.SILENT);
-        assertThat(controller.shouldResign(createView(), this::getHealth, nowNanos))
-                .isFalse();
-
-        failures.put(3L, PeerHealth.Missing.REFUSED);
-        assertNothingMoves();
-        assertThat(controller.shouldResign(createView(), this::getHealth, nowNanos))
-                .isTrue();
-    }
-
-    @Test
-    void controllerResignsInsteadOfFailingOverMemberThatStandbyHears() {
-        failures.put(2L, PeerHealth.Missing.UNREACHABLE);
-
-        assertNothingMoves();
-        assertThat(controller.shouldResign(createView(), this::getHealth, nowNanos))
-                .isTrue();
-    }
-
-    @Test
     void processThatReplacesItsCrashedPredecessorResignsUntilItIsWarm() {
         controller = new Controller(4);
         failures.put(1L, PeerHealth.Missing.REFUSED);
         registerMember(4, "node-1");
         runForSeconds(1);
-        assertThat(controller.shouldResign(createView(), this::getHealth, nowNanos))
-                .isTrue();
+        assertThat(controller.mayBeInCrashLoop(registrations.get(4L), nowNanos)).isTrue();
 
         runForSeconds(30);
-        assertThat(controller.shouldResign(createView(), this::getHealth, nowNanos))
-                .isFalse();
-    }
-
-    @Test
-    void failedMemberWhoseConnectionsAreRefusedReplacesOnlyControllerThatHasExited() {
-        failures.put(2L, PeerHealth.Missing.REFUSED);
-        runStep();
-        controller = new Controller(2);
-        failures.clear();
-        failures.put(1L, PeerHealth.Missing.REFUSED);
-        assertThat(mayClaimWithinSeconds(60)).isFalse();
-
-        registerMember(4, "node-1");
-        assertThat(mayClaimWithinSeconds(0)).isTrue();
-
-        registrations.keySet().removeAll(Set.of(1L, 4L));
-        assertThat(mayClaimWithinSeconds(0)).isTrue();
+        assertThat(controller.mayBeInCrashLoop(registrations.get(4L), nowNanos)).isFalse();
     }
 
     @Test
@@ -213,7 +141,7 @@ class ElectionTest extends ControllerFixture {
             peers.add(peer.getIncarnation());
             return () -> {};
         };
-        new FailureDetector(transport, Runnable::run, () -> {})
+        new FailureDetector(transport, _ -> new CompletableFuture<>(), Runnable::run, () -> {})
                 .setMonitoredPeers(
                         Election.selectMonitoredPeers(createView(), self, false),
                         Election.getMaxNewPeersPerTick(createView(), self));

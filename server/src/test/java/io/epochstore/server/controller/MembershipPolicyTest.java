@@ -15,37 +15,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MembershipPolicyTest extends ControllerFixture {
     @Test
-    void controllerInMinorityWaitsForSessionsToExpire() {
-        failures.put(2L, PeerHealth.Missing.SILENT);
-        failures.put(3L, PeerHealth.Missing.SILENT);
+    void onlyConfirmedFailuresMoveContainers() {
+        failures.putAll(Map.of(2L, PeerHealth.Missing.UNKNOWN, 3L, PeerHealth.Missing.UNKNOWN));
         assertNothingMoves();
 
-        registrations.keySet().retainAll(Set.of(1L));
+        failures.putAll(Map.of(2L, PeerHealth.Missing.SILENT, 3L, PeerHealth.Missing.REFUSED));
         runStep();
         assertThat(countContainers(1)).isEqualTo(CONTAINER_COUNT);
-    }
-
-    @Test
-    void controllerThatLeavesMinorityWaitsForRemainingMembersToReconnect() {
-        failures.put(2L, PeerHealth.Missing.SILENT);
-        failures.put(3L, PeerHealth.Missing.SILENT);
-        runStep();
-        failures.remove(2L);
-
-        runForSeconds(2);
-        assertThat(countContainers(3)).isEqualTo(4);
-        runForSeconds(2);
-        assertThat(countContainers(3)).isZero();
-    }
-
-    @Test
-    void memberWithoutStoreDoesNotFailOverItsOnlyPeer() {
-        failures.put(3L, PeerHealth.Missing.REFUSED);
-        runForSeconds(1);
-
-        failures.put(2L, PeerHealth.Missing.SILENT);
-        storeHealths.put(1L, StoreHealth.SUSPECT);
-        assertNothingMoves();
     }
 
     @Test
@@ -141,12 +117,6 @@ class MembershipPolicyTest extends ControllerFixture {
         assertThat(countContainers(5)).isZero();
         runForSeconds(10);
         assertThat(countContainers(5)).isPositive();
-    }
-
-    @Test
-    void newControllerFailsNobodyOverBeforeItHearsHalfOfMembers() {
-        failures.putAll(Map.of(2L, PeerHealth.Missing.SILENT, 3L, PeerHealth.Missing.UNKNOWN));
-        assertNothingMoves();
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.epochstore.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Exclusion;
@@ -188,8 +189,11 @@ class ProgressPolicyTest extends ControllerFixture {
     }
 
     @Test
-    void memberThatRefusesSomeClientsDoesNotLookIdle() {
-        heartbeatEdits.put(2L, heartbeat -> heartbeat.setRefusesClients(true));
+    void balancingAvoidsMemberThatLacksCredential() {
+        for (long member = 1; member <= 3; member++) {
+            byte[] bits = {(byte) (member == 2 ? 0b01 : 0b11)};
+            heartbeatEdits.put(member, heartbeat -> heartbeat.setCredentialBits(ByteString.copyFrom(bits)));
+        }
         IntStream.range(0, CONTAINER_COUNT)
                 .filter(containerId -> owners[containerId] != 2)
                 .forEach(containerId -> loadsByContainer.put(containerId, 10_000_000L));
@@ -198,25 +202,6 @@ class ProgressPolicyTest extends ControllerFixture {
         heartbeatEdits.clear();
         runForSeconds(1);
         assertThat(countMoves()).isPositive();
-    }
-
-    @Test
-    void memberWhoseRefusalEndedAppendsIsNotBalancedUntilItRestarts() {
-        int movedId = moveContainerFromOneToTwo();
-        receivesAppends = (_, containerId) -> containerId != movedId;
-        heartbeatEdits.put(2L, heartbeat -> heartbeat.setRefusesClients(true));
-        runForSeconds(6);
-        heartbeatEdits.clear();
-        IntStream.range(0, CONTAINER_COUNT)
-                .filter(containerId -> owners[containerId] != 2)
-                .forEach(containerId -> loadsByContainer.put(containerId, 10_000_000L));
-        runForSeconds(120);
-        assertThat(countContainers(2)).isEqualTo(4);
-
-        failures.put(2L, PeerHealth.Missing.REFUSED);
-        registerMember(4, "node-2");
-        runForSeconds(60);
-        assertThat(countContainers(4)).isPositive();
     }
 
     @Override

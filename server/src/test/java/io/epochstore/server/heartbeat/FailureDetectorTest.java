@@ -13,14 +13,18 @@ import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailureDetectorTest {
     private static final long PEER = 7;
@@ -33,8 +37,13 @@ class FailureDetectorTest {
                 streams.add(new OpenStream(onHeartbeat, onClosed));
                 return () -> onClosed.accept(Status.CANCELLED);
             },
+            _ -> pollRelay(),
             Runnable::run,
             changeCount::incrementAndGet);
+
+    private boolean zooKeeperReachable = true;
+    private boolean peersAnswerRelay;
+    private long relayedSequence = 5;
 
     private record OpenStream(Consumer<Heartbeat> onHeartbeat, Consumer<Status> onClosed) {
         void failWith(IOException cause) {
@@ -58,11 +67,15 @@ class FailureDetectorTest {
     }
 
     @Test
-    void resetIsRetriedAndRefusalFailsPeerWithoutTick() {
+    void resetIsRetriedAndRefusalFailsPeerThatDoesNotAnswerRelay() {
         streams.getLast().resetConnection();
         assertThat(detector.getHealth(PEER).isFailed()).isFalse();
 
         streams.getLast().refuseConnection();
+        runTicks(2);
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.UNKNOWN);
+
+        runTicks(1);
         assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.REFUSED);
         assertThat(streams).hasSize(2);
     }
@@ -86,28 +99,7 @@ class FailureDetectorTest {
             detector.onTick();
         }
 
-        assertThat(detector.getHealth(PEER))
-                .isEqualTo(
-                        error instanceof UnknownHostException
-                                ? PeerHealth.Missing.UNRESOLVED
-                                : PeerHealth.Missing.SILENT);
-    }
-
-    @Test
-    void refusalProvesCrashOnlyIfAnotherPeerReportsIt() {
-        detector.setConfirmationRequired(true);
-        monitorSecondPeer();
-        streams.getFirst().refuseConnection();
-        assertThat(detector.getRefusingPeers()).containsExactly(PEER);
-        assertThat(detector.getHealth(PEER).isFailed()).isFalse();
-
-        streams.getLast()
-                .onHeartbeat()
-                .accept(Heartbeat.newBuilder()
-                        .setIncarnation(PEER + 1)
-                        .addRefusingPeers(PEER)
-                        .build());
-        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.REFUSED);
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
     }
 
     @Test
@@ -173,42 +165,117 @@ class FailureDetectorTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void isolatedObserverSuspectsItselfAndNoPeer(boolean refused) {
+        monitorPeers(5);
+        peersAnswerRelay = true;
+        if (refused) {
+            List.copyOf(streams).forEach(OpenStream::refuseConnection);
+        }
+
+        assertNoPeerFails(5);
+
+        assertThat(detector.getHealth(PEER).heartbeat().getSequence()).isGreaterThan(100);
+        assertThat(detector.suspectsSelf()).isTrue();
+    }
+
     @Test
-    void partitionedObserverSuspectsAllPeersInOneTick() {
-        detector.onTick();
+    void observerWithoutZooKeeperFailsNoPeerUntilPeersHadTimeToReconnect() {
+        zooKeeperReachable = false;
+        streams.getLast().refuseConnection();
+        assertNoPeerFails(1);
+
+        zooKeeperReachable = true;
+        assertFailsAfterSilenceTimeout();
+    }
+
+    @Test
+    void relayedPeerHasWholeSilenceTimeout() {
+        peersAnswerRelay = true;
+        assertNoPeerFails(1);
+
+        peersAnswerRelay = false;
+        assertFailsAfterSilenceTimeout();
+    }
+
+    @Test
+    void refusalThatAnotherMonitorConfirmsFailsPeerWithoutTick() {
+        monitorPeers(2);
+        streams.getFirst().refuseConnection();
+        assertThat(detector.getLostPeers()).containsExactly(PEER);
+        assertThat(detector.getHealth(PEER).isFailed()).isFalse();
+
+        reportPeerLost();
+
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.REFUSED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, false"})
+    void secondMonitorCountsOnlyOnLargerSideOfPartition(int peerCount, boolean expectedFailed) {
+        monitorPeers(peerCount);
+        peersAnswerRelay = true;
+
+        for (int tick = 0; tick < FailureDetector.SILENCE_TICKS; tick++) {
+            reportPeerLost();
+            detector.onTick();
+        }
+
+        assertThat(detector.getHealth(PEER).isFailed()).isEqualTo(expectedFailed);
+        assertThat(detector.suspectsSelf()).isEqualTo(!expectedFailed);
+    }
+
+    private void assertNoPeerFails(int peerCount) {
+        for (int tick = 0; tick < 300; tick++) {
+            assertThat(LongStream.range(PEER, PEER + peerCount))
+                    .map(detector::getHealth)
+                    .noneMatch(PeerHealth::isFailed);
+            detector.onTick();
+        }
+    }
+
+    private void assertFailsAfterSilenceTimeout() {
+        runTicks(FailureDetector.SILENCE_TICKS - 1);
+        assertThat(detector.getHealth(PEER).isFailed()).isFalse();
+        runTicks(1);
+        assertThat(detector.getHealth(PEER).isFailed()).isTrue();
+    }
+
+    private CompletableFuture<Heartbeat> pollRelay() {
+        relayedSequence += peersAnswerRelay ? 1 : 0;
+        return zooKeeperReachable
+                ? CompletableFuture.completedFuture(
+                        Heartbeat.newBuilder().setSequence(relayedSequence).build())
+                : CompletableFuture.failedFuture(new IOException("ZooKeeper is unreachable"));
+    }
+
+    private void runTicks(int tickCount) {
+        IntStream.range(0, tickCount).forEach(_ -> detector.onTick());
+    }
+
+    /** Monitors consecutive incarnations from {@link #PEER}, each of which sends one heartbeat. */
+    private void monitorPeers(int peerCount) {
         detector.setMonitoredPeers(
-                Stream.of(PEER, PEER + 1)
-                        .map(incarnation ->
+                LongStream.range(PEER, PEER + peerCount)
+                        .mapToObj(incarnation ->
                                 Member.newBuilder().setIncarnation(incarnation).build())
                         .toList(),
                 MAX_NEW_PEERS_PER_TICK);
-        sendHeartbeat(PEER + 1, 0);
-
-        IntStream.range(1, FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
-
-        assertThat(List.of(PEER, PEER + 1)).map(detector::getHealth).containsOnly(PeerHealth.Missing.SILENT);
+        for (int index = 0; index < peerCount; index++) {
+            streams.get(index)
+                    .onHeartbeat()
+                    .accept(Heartbeat.newBuilder().setIncarnation(PEER + index).build());
+        }
     }
 
-    @Test
-    void silentPeerThatStandbyHearsIsOnlyUnreachable() {
-        monitorSecondPeer();
-        IntStream.range(0, FailureDetector.SILENCE_TICKS).forEach(_ -> detector.onTick());
-        Heartbeat.Builder standby =
-                Heartbeat.newBuilder().setIncarnation(PEER + 1).setMonitorsAll(true);
-
-        streams.get(1).onHeartbeat().accept(standby.build());
-        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.UNREACHABLE);
-
-        streams.get(1).onHeartbeat().accept(standby.addUnheardPeers(PEER).build());
-        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
-    }
-
-    private void monitorSecondPeer() {
-        detector.setMonitoredPeers(
-                List.of(
-                        Member.newBuilder().setIncarnation(PEER).build(),
-                        Member.newBuilder().setIncarnation(PEER + 1).build()),
-                MAX_NEW_PEERS_PER_TICK);
+    private void reportPeerLost() {
+        streams.get(1)
+                .onHeartbeat()
+                .accept(Heartbeat.newBuilder()
+                        .setIncarnation(PEER + 1)
+                        .addLostPeers(PEER)
+                        .build());
     }
 
     private void sendHeartbeat(long incarnation, long loadBytesPerSecond) {

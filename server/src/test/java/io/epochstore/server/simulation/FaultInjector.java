@@ -88,6 +88,13 @@ final class FaultInjector {
         List<String> clients = workload.getClientHosts();
         return switch (kind) {
             case CRASH -> stopNode(victim, node::kill);
+            case MASS_CRASH -> {
+                List<String> victims = getPeers(drawOtherNode(victim));
+                faultyHosts.addAll(victims);
+                yield combineFaults(victims.stream()
+                        .map(host -> stopNode(host, cluster.getNode(host)::kill))
+                        .toArray(Cancellable[]::new));
+            }
             case POWER_LOSS ->
                 combineFaults(
                         network.addFault(new LinkFault(LinkFault.Kind.DROP, List.of(victim), allHosts)),

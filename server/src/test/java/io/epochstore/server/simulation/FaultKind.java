@@ -7,6 +7,8 @@ import java.util.List;
 enum FaultKind {
     /** The victim is killed, and restarts when the fault ends. */
     CRASH,
+    /** As {@link #CRASH}, for all nodes but one. */
+    MASS_CRASH,
     /** As {@link #CRASH}, but its host resets no connection until then. */
     POWER_LOSS,
     /** The victim drains and exits, as after SIGTERM. */

@@ -97,7 +97,7 @@ final class SimulatedNode {
         return !endpoint.process().isKilled();
     }
 
-    /** Makes this node refuse the calls from {@code hosts}, as if it lacked their tokens. */
+    /** Makes this node refuse the calls from {@code hosts}, as if it distrusted their certificates. */
     void setRefusedHosts(List<String> hosts) {
         refusedHosts = hosts;
     }
@@ -136,12 +136,7 @@ final class SimulatedNode {
 
     /** Real authentication needs a TLS session. */
     private <Q, R> ServerMethodDefinition<Q, R> createRefusingMethod(ServerMethodDefinition<Q, R> method) {
-        return method.withServerCallHandler((call, _) -> {
-            if (AccessInterceptor.isForwardable(call.getMethodDescriptor())) {
-                assembly.getClientActivity().recordRefusal();
-            }
-            return AccessInterceptor.refuseCall(call, Status.UNAUTHENTICATED);
-        });
+        return method.withServerCallHandler((call, _) -> AccessInterceptor.refuseCall(call, Status.UNAUTHENTICATED));
     }
 
     private final class PeerChannels extends Deadline.Ticker implements PeerChannelFactory {

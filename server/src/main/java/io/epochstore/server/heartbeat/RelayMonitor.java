@@ -1,0 +1,72 @@
+package io.epochstore.server.heartbeat;
+
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.Futures;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Polls the {@link HeartbeatRelay} during one loss of a peer's stream. Confined to the detector's executor. */
+final class RelayMonitor {
+    /** The first poll only asks, so a peer has two ticks for its first answer. */
+    static final int INITIAL_POLL_COUNT = 3;
+
+    private final Member peer;
+    private final HeartbeatRelay relay;
+    private final Executor executor;
+    private final Runnable onChange;
+
+    /** The first result may be of any age. Only a later one that differs from it is an answer. */
+    private @Nullable Heartbeat latestResult;
+
+    private boolean answered;
+    private boolean pollInProgress;
+    private int remainingPollCount = INITIAL_POLL_COUNT;
+
+    RelayMonitor(Member peer, HeartbeatRelay relay, Executor executor, Runnable onChange) {
+        this.peer = peer;
+        this.relay = relay;
+        this.executor = executor;
+        this.onChange = onChange;
+    }
+
+    /** Returns whether the peer does not answer, although this member reaches ZooKeeper. */
+    boolean isSilent() {
+        return remainingPollCount == 0;
+    }
+
+    Optional<Heartbeat> getAnswer() {
+        return Optional.ofNullable(latestResult).filter(_ -> answered && !isSilent());
+    }
+
+    void onTick() {
+        if (!pollInProgress) {
+            pollInProgress = true;
+            Futures.addCallback(
+                    relay.pollHeartbeat(peer),
+                    result -> executor.execute(() -> onResult(result)),
+                    _ -> executor.execute(this::onFailure));
+        }
+    }
+
+    private void onResult(Heartbeat result) {
+        if (latestResult != null && result.getSequence() > latestResult.getSequence()) {
+            answered = true;
+            remainingPollCount = FailureDetector.SILENCE_TICKS;
+            latestResult = result;
+        } else {
+            remainingPollCount = Math.max(0, remainingPollCount - 1);
+            latestResult = latestResult == null ? result : latestResult;
+        }
+        pollInProgress = false;
+        onChange.run();
+    }
+
+    /** The peer may have lost ZooKeeper too, and may reconnect later than this member. */
+    private void onFailure() {
+        answered = false;
+        remainingPollCount = FailureDetector.SILENCE_TICKS;
+        pollInProgress = false;
+    }
+}
