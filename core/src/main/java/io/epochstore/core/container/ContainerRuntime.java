@@ -9,8 +9,10 @@ import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.MemoryPool.Priority;
 import io.epochstore.core.api.TakeoverUsage;
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.maintenance.gc.DeletionPacer;
 import io.epochstore.core.read.range.ReadAheadThrottle;
@@ -19,6 +21,7 @@ import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitActivity;
+import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBufAllocator;
@@ -32,14 +35,25 @@ public final class ContainerRuntime implements ContainerFactory {
     private final MemoryPool memoryPool;
     private final int containerCount;
 
-    /**
-     * Creates a runtime. Makes no request.
-     *
-     * @param store makes one attempt per request; each container adds retries that end when it stops
-     */
+    /** Creates the runtime of a cluster whose only bucket is {@code store}. */
     public ContainerRuntime(
             Environment environment,
             ObjectStore store,
+            ByteBufAllocator allocator,
+            ClusterRecord cluster,
+            String nodeId,
+            ContainerConfig config) {
+        this(environment, BucketDirectory.ofSingleBucket(store), allocator, cluster, nodeId, config);
+    }
+
+    /**
+     * Creates a runtime. Makes no request.
+     *
+     * @param buckets each makes one attempt per request; each container adds retries that end when it stops
+     */
+    public ContainerRuntime(
+            Environment environment,
+            BucketDirectory buckets,
             ByteBufAllocator allocator,
             ClusterRecord cluster,
             String nodeId,
@@ -54,7 +68,8 @@ public final class ContainerRuntime implements ContainerFactory {
                         : () -> 0);
         this.node = new NodeResources(
                 environment,
-                store,
+                new BucketRouter(buckets, buckets::getBucket, environment.scheduler()),
+                buckets,
                 allocator,
                 cluster.clusterId(),
                 nodeId,
@@ -86,13 +101,13 @@ public final class ContainerRuntime implements ContainerFactory {
 
     @Override
     public CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch) {
-        var store = new ContainerStore(node.store(), node.clusterId(), containerId);
+        var store = new ContainerStore(node.store(), node.buckets(), node.clusterId(), containerId, Rereader.NONE);
         return node.environment().scheduler().fork("probe-epoch", () -> store.isSuperseded(epoch));
     }
 
     @Override
     public CompletableFuture<Optional<EpochClaim>> readClaim(int containerId, long epoch) {
-        var store = new ContainerStore(node.store(), node.clusterId(), containerId);
+        var store = new ContainerStore(node.store(), node.buckets(), node.clusterId(), containerId, Rereader.NONE);
         return node.environment()
                 .scheduler()
                 .fork("read-claim", () -> EpochRecord.read(store, epoch).map(EpochRecord::getClaim));

@@ -55,11 +55,12 @@ final class EpochScope {
         var objects = new RetryingObjectStore(requests, environment, RetryPolicy.UNLIMITED);
         store = new ContainerStore(
                 new OwnerObjectStore(objects),
+                node.buckets(),
                 node.clusterId(),
                 containerId,
                 new BackoffRereader(environment, damage::containsObject, damage::addFailure));
-        var takeoverStore =
-                new ContainerStore(objects, node.clusterId(), containerId, Rereader.withBackoff(environment));
+        var takeoverStore = new ContainerStore(
+                objects, node.buckets(), node.clusterId(), containerId, Rereader.withBackoff(environment));
         tableStore =
                 new TableStore(store, tasks, node.blockCache(), node.config().table());
         takeoverAccount = node.takeoverBudget().openAccount(loadBytesPerSecond);

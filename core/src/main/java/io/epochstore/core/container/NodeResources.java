@@ -1,6 +1,7 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.maintenance.gc.DeletionPacer;
 import io.epochstore.core.read.range.ReadResources;
@@ -20,6 +21,7 @@ import java.util.UUID;
 record NodeResources(
         Environment environment,
         ObjectStore store,
+        BucketDirectory buckets,
         ByteBufAllocator allocator,
         UUID clusterId,
         String nodeId,

@@ -2,11 +2,11 @@ package io.epochstore.objectstore.s3;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.RetryingObjectStore;
-import io.epochstore.objectstore.StripedObjectStore;
 import io.epochstore.objectstore.http.HttpTransport;
 import io.epochstore.objectstore.http.Origins;
 import io.epochstore.runtime.Environment;
@@ -59,7 +59,7 @@ public final class S3Stores implements AutoCloseable {
                 })
                 .toList();
         buckets = clients.stream().<ObjectStore>map(S3ObjectStore::new).toList();
-        store = StripedObjectStore.of(buckets, environment.scheduler());
+        store = BucketRouter.of(buckets, environment.scheduler());
     }
 
     /**

@@ -1,11 +1,12 @@
 package io.epochstore.server.identity;
 
+import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.objectstore.StripedObjectStore;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.assignment.CoordinationException;
 import io.epochstore.server.assignment.Coordinator;
 import java.util.List;
 import java.util.UUID;
@@ -22,7 +23,7 @@ record IdentityContext(
     }
 
     ObjectStore createStripedStore() {
-        return StripedObjectStore.of(buckets, getScheduler());
+        return BucketRouter.of(buckets, getScheduler());
     }
 
     List<String> getBucketNames() {

@@ -1,7 +1,7 @@
 package io.epochstore.server.storehealth;
 
+import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.objectstore.StripedObjectStore;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -39,7 +39,7 @@ public final class StoreMonitor {
         this.buckets = buckets.stream()
                 .map(bucket -> new MonitoredBucket(bucket, scheduler, registry))
                 .toList();
-        this.store = StripedObjectStore.of(this.buckets, scheduler);
+        this.store = BucketRouter.of(this.buckets, scheduler);
     }
 
     /** Returns the store that spreads keys over the monitored buckets. */

@@ -1,9 +1,16 @@
 package io.epochstore.core.format.layout;
 
+import io.epochstore.objectstore.BucketLayout;
 import java.util.Optional;
 
-/** The key of an object of one container. A key is written with at most one content and is never reused. */
+/**
+ * The key of an object of one container. A key is written with at most one content and is never reused. It includes the
+ * object's bucket, so every intent, reference, mark and listing records the placement.
+ */
 public sealed interface ChunkKey permits EpochKey, SystemChunkKey, SegmentChunkKey {
+    /** The {@link #bucket} of a key that is hashed over the format buckets. */
+    int HASHED = BucketLayout.HASHED;
+
     int containerId();
 
     /** Returns the epoch whose owner writes the object. */
@@ -11,7 +18,13 @@ public sealed interface ChunkKey permits EpochKey, SystemChunkKey, SegmentChunkK
 
     ObjectKind kind();
 
-    /** Returns the key in the object store, for example {@code c7/E3/log/O12}. */
+    /** Returns the index of the object's bucket, or {@link #HASHED}. */
+    int bucket();
+
+    /** Returns the key, of another object, that differs from this one only in its bucket. */
+    ChunkKey inBucket(int newBucket);
+
+    /** Returns the key in the object store, for example {@code c7/E3/log/O12}, or {@code c7/E3/log/O12.b2} in bucket 2. */
     String format();
 
     /** Writes the compact encoding, which omits the container id and does not preserve order. */

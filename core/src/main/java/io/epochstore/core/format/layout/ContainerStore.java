@@ -16,16 +16,22 @@ import java.util.function.Supplier;
 /**
  * The object store, with the identity of one container in it. Thread-safe.
  *
- * @param objects retries each create and read until the outcome is definite
+ * @param objects routes each key to its bucket, and retries each create and read until the outcome is definite
  */
-public record ContainerStore(ObjectStore objects, UUID clusterId, int containerId, Rereader rereader) {
+public record ContainerStore(
+        ObjectStore objects, BucketDirectory buckets, UUID clusterId, int containerId, Rereader rereader) {
     /** The store has just confirmed the object, and a failure stops the epoch, so this outlasts a restart of the store. */
     private static final Duration CREATED_OBJECT_TIMEOUT = Duration.ofMinutes(2);
 
     private static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
     private static final String FOREIGN_CONTENT_DETAIL = "it exists with content that this owner did not write";
 
-    /** Creates a store with {@link Rereader#NONE}. */
+    /** Creates the store of a cluster whose only bucket is {@code objects}. */
+    public ContainerStore(ObjectStore objects, UUID clusterId, int containerId, Rereader rereader) {
+        this(objects, BucketDirectory.ofSingleBucket(objects), clusterId, containerId, rereader);
+    }
+
+    /** Creates the store of a cluster whose only bucket is {@code objects}, with {@link Rereader#NONE}. */
     public ContainerStore(ObjectStore objects, UUID clusterId, int containerId) {
         this(objects, clusterId, containerId, Rereader.NONE);
     }

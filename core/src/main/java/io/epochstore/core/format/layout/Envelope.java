@@ -1,5 +1,6 @@
 package io.epochstore.core.format.layout;
 
+import io.epochstore.objectstore.BucketLayout;
 import java.util.UUID;
 import java.util.function.Function;
 
@@ -20,7 +21,7 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
 
     /** Returns {@code body} framed as the object {@code key}. */
     public static byte[] encode(UUID clusterId, ChunkKey key, byte[] body) {
-        return encode(key.kind(), clusterId, key.format(), body);
+        return encode(key.kind(), clusterId, formatName(key), body);
     }
 
     /** Returns a seal for a log or journal slot that states nothing about earlier slots. */
@@ -28,7 +29,7 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
         return encode(
                 ObjectKind.SEAL,
                 clusterId,
-                key.format(),
+                formatName(key),
                 new BinaryWriter().writeBoolean(false).toByteArray());
     }
 
@@ -40,7 +41,7 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
         return encode(
                 ObjectKind.SEAL,
                 clusterId,
-                key.format(),
+                formatName(key),
                 new BinaryWriter().writeBoolean(true).toByteArray());
     }
 
@@ -98,6 +99,11 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
         return parse(clusterId, key.format(), bytes).kind == ObjectKind.SEAL;
     }
 
+    /** A slot is named without its bucket, so that all its copies have the same bytes. */
+    private static String formatName(ChunkKey key) {
+        return (key instanceof LogKey || key instanceof JournalKey ? key.inBucket(ChunkKey.HASHED) : key).format();
+    }
+
     private BinaryReader requireKind(ObjectKind expectedKind) {
         body.check(kind == expectedKind, "expected kind %s, found %s", expectedKind, kind);
         return body;
@@ -124,7 +130,11 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
         }
         var envelope = new Envelope(ObjectKind.readFrom(reader), reader.readUuid(), reader);
         String storedKey = reader.readString();
-        reader.check(storedKey.equals(key), "its content belongs to key %s", storedKey);
+        boolean isSlot = envelope.kind == ObjectKind.LOG
+                || envelope.kind == ObjectKind.JOURNAL
+                || envelope.kind == ObjectKind.SEAL;
+        String omittedSuffix = isSlot ? BucketLayout.formatSuffix(BucketLayout.parseBucket(key)) : "";
+        reader.check(key.equals(storedKey + omittedSuffix), "its content belongs to key %s", storedKey);
         return envelope;
     }
 }

@@ -2,6 +2,7 @@ package io.epochstore.core.format.layout;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.objectstore.BucketLayout;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -12,11 +13,16 @@ final class KeyCodec {
     private static final Pattern KEY_PATTERN =
             Pattern.compile("c(?<container>\\d+)/(?:epoch/E(?<record>\\d+)|E(?<epoch>\\d+)/"
                     + "(?:(?<kind>journal|log|pack|table)/O(?<offset>\\d+)"
-                    + "|segment/(?<segment>\\d+)/O(?<start>\\d+)-(?<serial>\\d+)))");
+                    + "|segment/(?<segment>\\d+)/O(?<start>\\d+)-(?<serial>\\d+)))(?:\\.b\\d+)?");
+
+    /** Set in the kind byte of a key that is followed by its bucket. */
+    private static final int BUCKET_FLAG = 0x80;
 
     private KeyCodec() {}
 
-    static void checkFields(int containerId, long epoch, long offset) {
+    static void checkFields(int containerId, long epoch, long offset, int bucket) {
+        checkArgument(
+                bucket >= ChunkKey.HASHED && bucket < BucketLayout.MAX_BUCKETS, "bucket %s is out of range", bucket);
         checkArgument(
                 containerId >= 0 && containerId < Format.MAX_CONTAINERS, "containerId %s is out of range", containerId);
         checkArgument(epoch >= 0 && offset >= 0, "negative epoch %s or offset %s", epoch, offset);
@@ -29,7 +35,8 @@ final class KeyCodec {
         }
         try {
             // The comparison rejects leading zeros: such a key names a different object.
-            return Optional.of(buildKey(matcher)).filter(key -> key.format().equals(text));
+            return Optional.of(buildKey(matcher).inBucket(BucketLayout.parseBucket(text)))
+                    .filter(key -> key.format().equals(text));
         } catch (IllegalArgumentException numberOutOfRange) {
             return Optional.empty();
         }
@@ -58,7 +65,11 @@ final class KeyCodec {
     }
 
     static void write(BinaryWriter writer, ChunkKey key) {
-        key.kind().writeTo(writer);
+        if (key.bucket() == ChunkKey.HASHED) {
+            key.kind().writeTo(writer);
+        } else {
+            writer.writeByte(key.kind().getCode() | BUCKET_FLAG).writeVarInt(key.bucket());
+        }
         writer.writeVarLong(key.epoch());
         switch (key) {
             case EpochKey _ -> {}
@@ -71,7 +82,21 @@ final class KeyCodec {
     }
 
     static ChunkKey read(BinaryReader reader, int containerId) {
-        ObjectKind kind = ObjectKind.readFrom(reader);
+        int code = reader.readByte();
+        ObjectKind kind = ObjectKind.ofCode(code & ~BUCKET_FLAG, reader);
+        if ((code & BUCKET_FLAG) == 0) {
+            return readFields(reader, containerId, kind);
+        }
+        int bucket = reader.readVarInt();
+        reader.check(
+                kind != ObjectKind.EPOCH && bucket < BucketLayout.MAX_BUCKETS,
+                "a key of kind %s names bucket %s",
+                kind,
+                bucket);
+        return readFields(reader, containerId, kind).inBucket(bucket);
+    }
+
+    private static ChunkKey readFields(BinaryReader reader, int containerId, ObjectKind kind) {
         long epoch = reader.readVarLong();
         return switch (kind) {
             case EPOCH -> new EpochKey(containerId, epoch);
@@ -79,7 +104,7 @@ final class KeyCodec {
             case SEGMENT ->
                 new SegmentChunkKey(
                         containerId, epoch, reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
-            case CLUSTER, SEAL, RETENTION_PAUSE, ENSEMBLE ->
+            case CLUSTER, SEAL, RETENTION_PAUSE, ENSEMBLE, BUCKET_RECORD, BUCKET_IDENTITY ->
                 throw reader.newCorruption("kind " + kind + " has no chunk key");
         };
     }

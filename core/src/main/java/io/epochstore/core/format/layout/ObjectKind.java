@@ -12,7 +12,9 @@ public enum ObjectKind {
     /** Occupies a log or journal slot, so that the epoch's owner cannot write it. */
     SEAL(8),
     RETENTION_PAUSE(9),
-    ENSEMBLE(10);
+    ENSEMBLE(10),
+    BUCKET_RECORD(11),
+    BUCKET_IDENTITY(12);
 
     private final int code;
 
@@ -20,12 +22,20 @@ public enum ObjectKind {
         this.code = code;
     }
 
+    int getCode() {
+        return code;
+    }
+
     void writeTo(BinaryWriter writer) {
         writer.writeByte(code);
     }
 
     static ObjectKind readFrom(BinaryReader reader) {
-        int code = reader.readByte();
+        return ofCode(reader.readByte(), reader);
+    }
+
+    /** Returns the kind whose {@code code} was read from {@code reader}. */
+    static ObjectKind ofCode(int code, BinaryReader reader) {
         for (ObjectKind kind : values()) {
             if (kind.code == code) {
                 return kind;

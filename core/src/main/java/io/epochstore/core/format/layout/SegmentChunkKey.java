@@ -2,17 +2,28 @@ package io.epochstore.core.format.layout;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.objectstore.BucketLayout;
+
 /**
  * The key of a chunk of a user segment.
  *
  * @param startOffset the segment offset of the chunk's first byte
  * @param serial distinguishes chunks that one epoch writes for the same segment and offset
  */
-public record SegmentChunkKey(int containerId, long epoch, long segmentId, long startOffset, long serial)
+public record SegmentChunkKey(int containerId, long epoch, long segmentId, long startOffset, long serial, int bucket)
         implements ChunkKey {
     public SegmentChunkKey {
-        KeyCodec.checkFields(containerId, epoch, startOffset);
+        KeyCodec.checkFields(containerId, epoch, startOffset, bucket);
         checkArgument(segmentId >= 0 && serial >= 0, "negative segmentId %s or serial %s", segmentId, serial);
+    }
+
+    public SegmentChunkKey(int containerId, long epoch, long segmentId, long startOffset, long serial) {
+        this(containerId, epoch, segmentId, startOffset, serial, HASHED);
+    }
+
+    @Override
+    public SegmentChunkKey inBucket(int newBucket) {
+        return new SegmentChunkKey(containerId, epoch, segmentId, startOffset, serial, newBucket);
     }
 
     @Override
@@ -23,7 +34,7 @@ public record SegmentChunkKey(int containerId, long epoch, long segmentId, long 
     @Override
     public String format() {
         return ChunkKey.formatEpochPrefix(containerId, epoch) + "segment/" + segmentId + "/O" + startOffset + "-"
-                + serial;
+                + serial + BucketLayout.formatSuffix(bucket);
     }
 
     @Override

@@ -1,10 +1,14 @@
 package io.epochstore.core.format.layout;
 
+import io.epochstore.objectstore.BucketLayout;
 import java.util.Locale;
 
 /** The key of a chunk of a system segment. Offsets count chunks from 0 in each epoch, so the next key is computable. */
 public sealed interface SystemChunkKey extends ChunkKey permits JournalKey, LogKey, PackKey, TableKey {
     long offset();
+
+    @Override
+    SystemChunkKey inBucket(int newBucket);
 
     /** Returns the key of the given {@code kind}, which must be that of a system segment. */
     static SystemChunkKey of(ObjectKind kind, int containerId, long epoch, long offset) {
@@ -13,19 +17,19 @@ public sealed interface SystemChunkKey extends ChunkKey permits JournalKey, LogK
             case LOG -> new LogKey(containerId, epoch, offset);
             case PACK -> new PackKey(containerId, epoch, offset);
             case TABLE -> new TableKey(containerId, epoch, offset);
-            case CLUSTER, EPOCH, SEGMENT, SEAL, RETENTION_PAUSE, ENSEMBLE ->
+            case CLUSTER, EPOCH, SEGMENT, SEAL, RETENTION_PAUSE, ENSEMBLE, BUCKET_RECORD, BUCKET_IDENTITY ->
                 throw new IllegalArgumentException("kind " + kind + " is not a system segment");
         };
     }
 
-    /** Returns the key at {@code newOffset} of the same system segment and epoch. */
+    /** Returns the key at {@code newOffset} of the same system segment, epoch and bucket. */
     default SystemChunkKey withOffset(long newOffset) {
-        return of(kind(), containerId(), epoch(), newOffset);
+        return of(kind(), containerId(), epoch(), newOffset).inBucket(bucket());
     }
 
     @Override
     default String format() {
         return ChunkKey.formatEpochPrefix(containerId(), epoch())
-                + kind().name().toLowerCase(Locale.ROOT) + "/O" + offset();
+                + kind().name().toLowerCase(Locale.ROOT) + "/O" + offset() + BucketLayout.formatSuffix(bucket());
     }
 }

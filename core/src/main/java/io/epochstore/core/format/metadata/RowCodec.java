@@ -1,6 +1,7 @@
 package io.epochstore.core.format.metadata;
 
 import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.primitives.Ints;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.BinaryReader;
@@ -59,11 +60,14 @@ public final class RowCodec {
     }
 
     static byte[] encodePackKey(PackKey key) {
-        return Table.PACKS.encodeKey(key.epoch(), key.offset());
+        return key.bucket() == ChunkKey.HASHED
+                ? Table.PACKS.encodeKey(key.epoch(), key.offset())
+                : Table.PACKS.encodeKey(key.epoch(), key.offset(), key.bucket());
     }
 
     public PackKey decodePackKey(byte[] key) {
-        return new PackKey(containerId, Table.decodeField(key, 0), Table.decodeField(key, 1));
+        var pack = new PackKey(containerId, Table.decodeField(key, 0), Table.decodeField(key, 1));
+        return key.length > 1 + 2 * Long.BYTES ? pack.inBucket(Ints.checkedCast(Table.decodeField(key, 2))) : pack;
     }
 
     static Row encodeNumber(byte[] key, long value) {

@@ -44,7 +44,8 @@ final class RepairContext {
             Predicate<String> routesToContainer) {
         var rereader = new BackoffRereader(
                 environment, confirmedKeys::contains, failure -> confirmedKeys.add(failure.getKey()));
-        this.store = new ContainerStore(store.objects(), store.clusterId(), store.containerId(), rereader);
+        this.store =
+                new ContainerStore(store.objects(), store.buckets(), store.clusterId(), store.containerId(), rereader);
         this.environment = environment;
         this.dryRun = dryRun;
         this.progress = progress;

@@ -67,11 +67,13 @@ public final class VersionSet {
     }
 
     PackKey allocatePackKey() {
-        return new PackKey(context.store().containerId(), context.epoch(), nextPackOffset.getAndIncrement());
+        return new PackKey(
+                context.store().containerId(), context.epoch(), nextPackOffset.getAndIncrement(), chooseBucket());
     }
 
     TableKey allocateTableKey() {
-        return new TableKey(context.store().containerId(), context.epoch(), nextTableOffset.getAndIncrement());
+        return new TableKey(
+                context.store().containerId(), context.epoch(), nextTableOffset.getAndIncrement(), chooseBucket());
     }
 
     public SegmentChunkKey allocateSegmentChunkKey(SegmentOffset start) {
@@ -80,7 +82,12 @@ public final class VersionSet {
                 context.epoch(),
                 start.segmentId(),
                 start.offset(),
-                nextSegmentChunkSerial.getAndIncrement());
+                nextSegmentChunkSerial.getAndIncrement(),
+                chooseBucket());
+    }
+
+    private int chooseBucket() {
+        return context.store().buckets().chooseChunkBucket();
     }
 
     /** Blocks until the current version contains an intent for each of {@code keys}. */

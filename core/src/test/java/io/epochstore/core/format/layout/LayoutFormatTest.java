@@ -3,6 +3,7 @@ package io.epochstore.core.format.layout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.objectstore.BucketLayout;
 import java.util.Arrays;
 import java.util.UUID;
 import net.jqwik.api.Arbitraries;
@@ -30,6 +31,9 @@ class LayoutFormatTest {
                         new LogKey(id, epoch, offset),
                         new PackKey(id, epoch, offset),
                         new TableKey(id, epoch, offset),
+                        new LogKey(id, epoch, offset, id % BucketLayout.MAX_BUCKETS),
+                        new PackKey(id, epoch, offset, 0),
+                        new SegmentChunkKey(id, epoch, serial / 3, offset, serial, id % BucketLayout.MAX_BUCKETS),
                         new SegmentChunkKey(id, epoch, serial / 3, offset, serial)));
     }
 
@@ -53,6 +57,10 @@ class LayoutFormatTest {
                 "c1/E1/log/O1\n",
                 "c65536/epoch/E1",
                 "c1/E1/seal/O1",
+                "c1/epoch/E1.b0",
+                "c1/E1/log/O1.b01",
+                "c1/E1/log/O1.b4096",
+                "c1/E1/log/O1.b",
                 "c1/E9223372036854775808/log/O1"
             })
     void nonCanonicalKeyIsNotParsed(String text) {

@@ -7,7 +7,7 @@ import io.epochstore.core.format.chunk.SegmentChunkFormat;
 import io.epochstore.emulator.storage.ObjectInfo;
 import io.epochstore.emulator.storage.ObjectReader;
 import io.epochstore.emulator.storage.VirtualObjects;
-import io.epochstore.objectstore.StripedObjectStore;
+import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.BinarySearch;
 import io.netty.buffer.ByteBuf;
@@ -136,7 +136,7 @@ public final class HistoryObjects implements VirtualObjects {
 
     private boolean isInBucket(HistoryChunk chunk) {
         return bucketCount == 1
-                || StripedObjectStore.getBucketIndex(chunk.getKey().format(), bucketCount) == bucketIndex;
+                || BucketLayout.of(bucketCount).locate(chunk.getKey().format()) == bucketIndex;
     }
 
     private long countChunksInBucket(HistorySegment segment) {

@@ -7,7 +7,7 @@ import com.google.common.collect.Iterators;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.emulator.storage.ObjectInfo;
 import io.epochstore.emulator.storage.VirtualObjects;
-import io.epochstore.objectstore.StripedObjectStore;
+import io.epochstore.objectstore.BucketLayout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -28,7 +28,7 @@ class HistoryObjectsTest {
     void listsEachChunkInKeyOrderInItsOwnBucket() {
         List<String> expected = HISTORY.getSegments().stream()
                 .flatMap(segment -> LongStream.range(0, segment.chunkCount()).mapToObj(segment::getChunkKey))
-                .filter(key -> StripedObjectStore.getBucketIndex(key, 2) == 0)
+                .filter(key -> BucketLayout.of(2).locate(key) == 0)
                 .map(key -> "a/" + key)
                 .sorted()
                 .toList();

@@ -1,9 +1,7 @@
 package io.epochstore.objectstore;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
@@ -14,29 +12,29 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads keys over several buckets by hash. The hash and the order of the buckets are part of the stored format. */
-public final class StripedObjectStore implements ObjectStore {
-    private final List<ObjectStore> buckets;
+/** The store that consists of all buckets of a {@link BucketLayout}. Stateless. */
+public final class BucketRouter implements ObjectStore {
+    private final BucketLayout layout;
+    private final IntFunction<? extends ObjectStore> buckets;
     private final Scheduler scheduler;
 
-    private StripedObjectStore(List<? extends ObjectStore> buckets, Scheduler scheduler) {
-        this.buckets = List.copyOf(buckets);
+    /** Creates a router that calls {@code buckets}, which must not block, with a bucket index for each request. */
+    public BucketRouter(BucketLayout layout, IntFunction<? extends ObjectStore> buckets, Scheduler scheduler) {
+        this.layout = layout;
+        this.buckets = buckets;
         this.scheduler = scheduler;
     }
 
-    /** Returns the store that consists of {@code buckets}. A single bucket is returned as it is. */
-    public static ObjectStore of(List<? extends ObjectStore> buckets, Scheduler scheduler) {
-        checkArgument(!buckets.isEmpty(), "buckets is empty");
-        return buckets.size() == 1 ? buckets.getFirst() : new StripedObjectStore(buckets, scheduler);
-    }
-
-    /** Returns the index of the bucket that holds {@code key}: unsigned 32-bit MurmurHash3 modulo the count. */
-    public static int getBucketIndex(String key, int bucketCount) {
-        return Integer.remainderUnsigned(
-                Hashing.murmur3_32_fixed().hashString(key, UTF_8).asInt(), bucketCount);
+    /** Returns the store that consists of {@code formatBuckets} alone. A single bucket is returned as it is. */
+    public static ObjectStore of(List<? extends ObjectStore> formatBuckets, Scheduler scheduler) {
+        checkArgument(!formatBuckets.isEmpty(), "formatBuckets is empty");
+        return formatBuckets.size() == 1
+                ? formatBuckets.getFirst()
+                : new BucketRouter(formatBuckets::size, formatBuckets::get, scheduler);
     }
 
     @Override
@@ -62,15 +60,14 @@ public final class StripedObjectStore implements ObjectStore {
     /** Deletes from all buckets in parallel. A bucket that fails does so for its own keys only. */
     @Override
     public DeleteResult delete(List<String> keys) {
-        Map<Integer, List<String>> keysByBucket = keys.stream()
-                .collect(Collectors.groupingBy(
-                        key -> getBucketIndex(key, buckets.size()), TreeMap::new, Collectors.toList()));
+        Map<Integer, List<String>> keysByBucket =
+                keys.stream().collect(Collectors.groupingBy(layout::locate, TreeMap::new, Collectors.toList()));
         List<DeleteResult> results = Parallel.map(
                 scheduler,
                 "delete",
-                buckets.size(),
+                BucketLayout.MAX_BUCKETS,
                 List.copyOf(keysByBucket.entrySet()),
-                batch -> deleteFromBucket(buckets.get(batch.getKey()), batch.getValue()));
+                batch -> deleteFromBucket(buckets.apply(batch.getKey()), batch.getValue()));
         return new DeleteResult(
                 results.stream()
                         .flatMap(result -> result.deletedKeys().stream())
@@ -82,18 +79,23 @@ public final class StripedObjectStore implements ObjectStore {
     @Override
     public ListPage list(String prefix, @Nullable String cursor) {
         Cursor position = cursor == null ? new Cursor(0, null) : parseCursor(cursor);
-        ListPage page = buckets.get(position.bucketIndex()).list(prefix, position.bucketCursor());
-        int nextIndex = position.bucketIndex() + (page.nextCursor() == null ? 1 : 0);
-        return new ListPage(
-                page.objects(), nextIndex == buckets.size() ? null : new Cursor(nextIndex, page.nextCursor()).format());
+        int index = position.bucketIndex();
+        List<Integer> listed = layout.getListedBuckets();
+        ListPage page = listed.contains(index)
+                ? buckets.apply(index).list(prefix, position.bucketCursor())
+                : new ListPage(List.of(), null);
+        Optional<Cursor> next = page.nextCursor() != null
+                ? Optional.of(new Cursor(index, page.nextCursor()))
+                : listed.stream().filter(other -> other > index).findFirst().map(other -> new Cursor(other, null));
+        return new ListPage(page.objects(), next.map(Cursor::format).orElse(null));
     }
 
     /** Returns the latest estimate, since after a suspension only a bucket that has responded again has a current one. */
     @Override
     public OptionalLong estimateTimeMillis() {
         OptionalLong latestMillis = OptionalLong.empty();
-        for (ObjectStore bucket : buckets) {
-            OptionalLong timeMillis = bucket.estimateTimeMillis();
+        for (int index = 0; index < layout.getFormatBucketCount(); index++) {
+            OptionalLong timeMillis = buckets.apply(index).estimateTimeMillis();
             if (timeMillis.orElse(Long.MIN_VALUE) > latestMillis.orElse(Long.MIN_VALUE)) {
                 latestMillis = timeMillis;
             }
@@ -113,10 +115,10 @@ public final class StripedObjectStore implements ObjectStore {
         }
     }
 
-    private Cursor parseCursor(String text) {
+    private static Cursor parseCursor(String text) {
         String[] parts = text.split(":", 2);
         Integer index = Ints.tryParse(parts[0]);
-        if (index == null || index < 0 || index >= buckets.size()) {
+        if (index == null || index < 0 || index >= BucketLayout.MAX_BUCKETS) {
             throw new ObjectStoreException(ObjectStoreException.Kind.REJECTED, "invalid list cursor " + text);
         }
         return new Cursor(index, parts.length == 2 ? parts[1] : null);
@@ -129,6 +131,6 @@ public final class StripedObjectStore implements ObjectStore {
     }
 
     private ObjectStore getBucket(String key) {
-        return buckets.get(getBucketIndex(key, buckets.size()));
+        return buckets.apply(layout.locate(key));
     }
 }

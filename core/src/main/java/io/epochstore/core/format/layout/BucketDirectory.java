@@ -1,0 +1,52 @@
+package io.epochstore.core.format.layout;
+
+import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.objectstore.ObjectStore;
+
+/**
+ * What one process knows of its cluster's buckets: which exist, how well each responds, and where to place an object.
+ * Health decides only placement and waiting, never safety. Thread-safe; only {@link #requireRecord} blocks.
+ */
+public interface BucketDirectory extends BucketLayout {
+    /** Returns the directory of a cluster whose only bucket is {@code bucket}, which it takes to be always healthy. */
+    static BucketDirectory ofSingleBucket(ObjectStore bucket) {
+        return new SingleBucketDirectory(bucket);
+    }
+
+    /** Returns the latest record that this process has read. */
+    BucketRecord getRecord();
+
+    /**
+     * Returns a record whose number is at least {@code number}.
+     *
+     * @param objects reads the record if it is not yet known
+     * @throws CorruptObjectException if that record is absent or invalid
+     */
+    BucketRecord requireRecord(int number, ObjectStore objects);
+
+    /**
+     * Returns the bucket at {@code index}, which makes a single attempt for each call. The index may be that of a bucket
+     * record which this process has yet to read.
+     */
+    ObjectStore getBucket(int index);
+
+    /** Returns an active chunk bucket, chosen by health and load, or {@link #HASHED} for the only format bucket. */
+    int chooseChunkBucket();
+
+    /** Returns whether {@code bucket}, an index or a result of {@link #chooseChunkBucket}, answers requests. */
+    boolean isReachable(int bucket);
+
+    /** Returns whether {@code bucket} is reachable, and not much slower than the other buckets of its role. */
+    boolean isHealthy(int bucket);
+
+    /** Returns whether the chunk bucket {@code bucket} is unhealthy while {@link #chooseChunkBucket} has a healthy one. */
+    default boolean hasBetterAlternative(int bucket) {
+        return !isHealthy(bucket)
+                && getRecord().listActive(BucketRecord.Role.CHUNK).stream().anyMatch(this::isHealthy);
+    }
+
+    @Override
+    default int getFormatBucketCount() {
+        return getRecord().formatBucketCount();
+    }
+}
