@@ -90,11 +90,13 @@ final class Connector {
     }
 
     /** Addresses {@code head} to the proxy, if it is sent without a tunnel. */
-    void prepareRequest(HttpRequest head) {
-        if (proxy != null && sslContext == null) {
-            head.setUri("http://" + host + (port == 80 ? "" : ":" + port) + head.uri());
-            head.headers().add(proxy.headers());
+    RequestHead addressRequest(RequestHead head) {
+        if (proxy == null || sslContext != null) {
+            return head;
         }
+        var headerLines = new StringBuilder(head.headerLines());
+        proxy.headers().forEach(header -> headerLines.append(header.getKey() + ": " + header.getValue() + "\r\n"));
+        return new RequestHead(head.method(), "http://" + host + (port == 80 ? "" : ":" + port) + head.target(), headerLines.toString());
     }
 
     /** Returns a completed future. {@code address} is that of the proxy, if there is one. */
@@ -151,7 +153,7 @@ final class Connector {
             }
             channel.pipeline()
                     .addLast(
-                            new HttpRequestEncoder(),
+                            
                             new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE)));
         }
     }

@@ -7,7 +7,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
@@ -56,7 +55,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     /** Starts an exchange. The caller keeps its reference to {@code body} until the result completes. */
-    CompletableFuture<FullHttpResponse> send(HttpRequest head, ByteBuf body) {
+    CompletableFuture<FullHttpResponse> send(RequestHead head, ByteBuf body) {
         var response = new CompletableFuture<FullHttpResponse>();
         try {
             channel.eventLoop().execute(() -> startExchange(head, body, response));
@@ -66,7 +65,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         return response;
     }
 
-    private void startExchange(HttpRequest head, ByteBuf body, CompletableFuture<FullHttpResponse> response) {
+    private void startExchange(RequestHead head, ByteBuf body, CompletableFuture<FullHttpResponse> response) {
         var writer = new RequestWriter(channel, body);
         exchange = new Exchange(writer, new ResponseAssembler(channel.alloc()), response);
         if (channel.isActive()) {

@@ -10,7 +10,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
@@ -33,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The AWS SDK's asynchronous client takes over five times the CPU time for a small request (journal/s3-transport.md).
  */
 public final class HttpTransport implements AutoCloseable {
-    private final Connector connector;
+    /** Below this, loops whose bursts alternate would keep closing the connections of each other. */
+private static final int MIN_POOL_SIZE = 256;
+
+private final Connector connector;
     private final Duration stallTimeout;
     private final Environment environment;
     private final EventLoopPool eventLoops;
@@ -82,20 +84,21 @@ public final class HttpTransport implements AutoCloseable {
      * @param head the transport takes ownership, and adds Content-Length
      * @param body borrowed until the result completes; its indexes are not changed
      */
-    public CompletableFuture<FullHttpResponse> send(HttpRequest head, ByteBuf body) {
-        prepareRequest(head, body);
+    public CompletableFuture<FullHttpResponse> send(RequestHead head, ByteBuf body) {
         ConnectionGroup group = selectGroup();
-        return acquireConnection(group).thenCompose(connection -> sendOnConnection(group, connection, head, body));
+        HttpConnection idle = group.pollIdleConnection();
+if (idle != null) {
+return sendOnConnection(group, idle, head, body);
+}
+if (channels.size() >= MIN_POOL_SIZE) {
+closeOneIdleConnection();
+}
+return sendOnNewConnection(group, head, body);
     }
 
     /** Like {@link #send}, on a new connection that applies {@code pause}. */
-    public CompletableFuture<FullHttpResponse> sendWithPause(HttpRequest head, ByteBuf body, UploadPause pause) {
-        prepareRequest(head, body);
-        ConnectionGroup group = selectGroup();
-        return environment
-                .scheduler()
-                .fork("connect", () -> openConnection(group, pause))
-                .thenCompose(connection -> sendOnConnection(group, connection, head, body));
+    public CompletableFuture<FullHttpResponse> sendWithPause(RequestHead head, ByteBuf body, UploadPause pause) {
+        return sendOnNewConnection(selectGroup(), head, body, pause);
     }
 
     /** Blocks until {@code response}, a result of {@link #send}, completes. */
@@ -116,30 +119,30 @@ public final class HttpTransport implements AutoCloseable {
         var _ = channels.close();
     }
 
-    private void prepareRequest(HttpRequest head, ByteBuf body) {
-        if (body.isReadable()) {
-            HttpUtil.setContentLength(head, body.readableBytes());
-        }
-        connector.prepareRequest(head);
-    }
-
     private ConnectionGroup selectGroup() {
         return groups.computeIfAbsent(
                 eventLoops.next(), loop -> new ConnectionGroup(loop, new ConcurrentLinkedDeque<>()));
     }
 
-    private CompletableFuture<HttpConnection> acquireConnection(ConnectionGroup group) {
-        for (HttpConnection connection; (connection = group.idleConnections().pollFirst()) != null; ) {
-            if (connection.tryAcquire()) {
-                return CompletableFuture.completedFuture(connection);
+    /** A connection cannot change loops, so a new one replaces an idle one of another loop. */
+    private void closeOneIdleConnection() {
+        for (ConnectionGroup group : groups.values()) {
+            HttpConnection idle = group.pollIdleConnection();
+            if (idle != null) {
+                idle.close();
+                return;
             }
         }
-        return environment.scheduler().fork("connect", () -> openConnection(group));
+    }
+
+    private CompletableFuture<FullHttpResponse> sendOnNewConnection(ConnectionGroup group, RequestHead head, ByteBuf body, ChannelHandler... extraHandlers) {
+        return environment.scheduler().fork("connect", () -> openConnection(group, extraHandlers))
+                .thenCompose(connection -> sendOnConnection(group, connection, head, body));
     }
 
     private CompletableFuture<FullHttpResponse> sendOnConnection(
-            ConnectionGroup group, HttpConnection connection, HttpRequest head, ByteBuf body) {
-        return connection.send(head, body).thenApply(response -> {
+            ConnectionGroup group, HttpConnection connection, RequestHead head, ByteBuf body) {
+        return connection.send(connector.addressRequest(head), body).thenApply(response -> {
             if (body.isReadable() && response.status().code() >= 300) {
                 // A server that refuses an upload may close the connection without announcing it.
                 connection.close();
@@ -169,5 +172,13 @@ public final class HttpTransport implements AutoCloseable {
      *
      * @param idleConnections most recently used first, so that surplus connections stay idle and close
      */
-    private record ConnectionGroup(EventLoop eventLoop, Deque<HttpConnection> idleConnections) {}
+    private record ConnectionGroup(EventLoop eventLoop, Deque<HttpConnection> idleConnections) {
+@Nullable HttpConnection pollIdleConnection() {
+HttpConnection connection = idleConnections.pollFirst();
+while (connection != null && !connection.tryAcquire()) {
+connection = idleConnections.pollFirst();
+}
+return connection;
+}
+}
 }

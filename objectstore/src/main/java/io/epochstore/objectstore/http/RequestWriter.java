@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.nio.ByteBuffer;
 
@@ -32,10 +31,9 @@ final class RequestWriter {
     }
 
     /** Starts writing. Holds a reference to the body for as long as the channel may read it. */
-    void start(HttpRequest head) {
+    void start(RequestHead head) {
         body.retain();
-        var _ = channel.write(head);
-        writeNextWindow();
+        writeNextWindow(channel.write(head.encode(body.readableBytes(), channel.alloc())));
     }
 
     /** Returns whether the whole request has been written. */
@@ -43,9 +41,9 @@ final class RequestWriter {
         return complete;
     }
 
-    private void writeNextWindow() {
+    private void writeNextWindow(ChannelFuture previousWrite) {
         int endIndex = nextIndex + Math.min(WINDOW_BYTES, body.writerIndex() - nextIndex);
-        ChannelFuture lastWrite = channel.newSucceededFuture();
+        ChannelFuture lastWrite = previousWrite;
         while (nextIndex < endIndex) {
             int length = Math.min(SLICE_BYTES, endIndex - nextIndex);
             // Netty copies a composite buffer that has a heap component or over 1,024 components, so each goes alone.
@@ -54,13 +52,13 @@ final class RequestWriter {
             }
             nextIndex += length;
         }
-        flushWindow(nextIndex < body.writerIndex() ? lastWrite : channel.write(LastHttpContent.EMPTY_LAST_CONTENT));
+        flushWindow(lastWrite);
     }
 
     private void flushWindow(ChannelFuture lastWrite) {
         var _ = lastWrite.addListener(write -> {
             if (write.isSuccess() && nextIndex < body.writerIndex()) {
-                channel.eventLoop().execute(this::writeNextWindow);
+                channel.eventLoop().execute(() -> writeNextWindow(lastWrite));
             } else {
                 complete = write.isSuccess();
                 body.release();

@@ -10,7 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
+import io.epochstore.objectstore.http.RequestHead;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +31,7 @@ final class BucketClient implements AutoCloseable {
     private final Clock clock;
     private final StoreClock storeClock;
     private final DateHeaderParser dateParser = new DateHeaderParser();
-    private final String userAgent;
+    
 
     /** Takes ownership of {@code transport}. */
     BucketClient(
@@ -44,11 +44,11 @@ final class BucketClient implements AutoCloseable {
         this.uri = uri;
         this.endpoint = endpoint;
         this.bucketPath = endpoint.url().getRawPath();
-        this.signer = new RequestSigner(endpoint, credentials);
+        this.signer = new RequestSigner(endpoint, credentials, "epochstore app/" + SdkHttpUtils.urlEncode(clientName));
         this.transport = transport;
         this.clock = clock;
         this.storeClock = new StoreClock(clock);
-        this.userAgent = "epochstore app/" + SdkHttpUtils.urlEncode(clientName);
+        
     }
 
     BucketEndpoint getEndpoint() {
@@ -75,14 +75,13 @@ final class BucketClient implements AutoCloseable {
 
     /** Like {@link #executeCall}, with a {@code pause} in the upload. */
     <T> T executeWithPause(S3Call<T> call, UploadPause pause) {
-        HttpRequest head = signRequest(call);
-        head.headers().set(HttpHeaderNames.USER_AGENT, userAgent);
+        RequestHead head = signRequest(call);
         return awaitResult(call, transport.sendWithPause(head, call.body(), pause));
     }
 
     /** Does not block. Starts a task of {@code scheduler} only if the credentials must be resolved first. */
     <T> CompletableFuture<T> startCall(S3Call<T> call, Scheduler scheduler) {
-        HttpRequest head = signer.trySign(call.request(), getSigningTimeMillis());
+        RequestHead head = signer.trySign(call.request(), getSigningTimeMillis());
         if (head == null) {
             return scheduler.fork("store-request", () -> executeCall(call));
         }
@@ -99,7 +98,7 @@ final class BucketClient implements AutoCloseable {
         transport.close();
     }
 
-    private HttpRequest signRequest(S3Call<?> call) {
+    private RequestHead signRequest(S3Call<?> call) {
         try {
             return signer.sign(call.request(), getSigningTimeMillis());
         } catch (SdkException failure) {
@@ -112,9 +111,8 @@ final class BucketClient implements AutoCloseable {
         return storeClock.estimateTimeMillis().orElseGet(clock::currentTimeMillis);
     }
 
-    private CompletableFuture<FullHttpResponse> sendRequest(HttpRequest head, ByteBuf body) {
+    private CompletableFuture<FullHttpResponse> sendRequest(RequestHead head, ByteBuf body) {
         long startNanos = clock.nanoTime();
-        head.headers().set(HttpHeaderNames.USER_AGENT, userAgent);
         return transport.send(head, body).thenApply(response -> {
             Long dateMillis = dateParser.parseMillis(response.headers().get(HttpHeaderNames.DATE));
             if (dateMillis != null) {

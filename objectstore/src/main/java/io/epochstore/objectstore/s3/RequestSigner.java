@@ -1,11 +1,14 @@
 package io.epochstore.objectstore.s3;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.HttpRequest;
+import io.epochstore.objectstore.http.RequestHead;
 import io.netty.handler.codec.http.HttpVersion;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -28,7 +31,8 @@ import software.amazon.awssdk.core.exception.SdkClientException;
  */
 final class RequestSigner {
     private static final String ALGORITHM = "AWS4-HMAC-SHA256";
-    private static final String UNSIGNED_PAYLOAD = "UNSIGNED-PAYLOAD";
+    private static final String TOKEN_HEADER = "x-amz-security-token";
+private static final String UNSIGNED_PAYLOAD = "UNSIGNED-PAYLOAD";
     private static final DateTimeFormatter TIMESTAMP_FORMAT =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -37,27 +41,35 @@ final class RequestSigner {
 
     private final BucketEndpoint endpoint;
     private final String hostHeader;
+private final String userAgent;
     private final AwsCredentialsProvider credentialsProvider;
     private volatile @Nullable SigningContext cachedContext;
 
-    /** What all signatures of one second have in common. */
-    private record SigningContext(
-            AwsCredentials credentials, long epochSecond, String timestamp, String scope, HashFunction hmac) {}
+    /**
+     * What all signatures of one second have in common.
+     *
+     * @param commonHeaders the last canonical headers, which {@code commonNames} lists
+     * @param commonLines those headers as they are sent, and the unsigned User-Agent
+     * @param signedPrefix the string to sign, without the hash of the request
+     * @param credential the access key id and the scope
+     */
+    private record SigningContext(AwsCredentials credentials, long epochSecond, String commonHeaders, String commonNames, String commonLines, String signedPrefix, String credential, HashFunction hmac) {}
 
-    RequestSigner(BucketEndpoint endpoint, AwsCredentialsProvider credentialsProvider) {
+    RequestSigner(BucketEndpoint endpoint, AwsCredentialsProvider credentialsProvider, String userAgent) {
+this.userAgent = userAgent;
         this.endpoint = endpoint;
         this.hostHeader = endpoint.formatHostHeader();
         this.credentialsProvider = credentialsProvider;
     }
 
     /** Completes {@code request} and signs it at {@code timeMillis}. May block while the credentials are refreshed. */
-    HttpRequest sign(S3Request request, long timeMillis) {
+    RequestHead sign(S3Request request, long timeMillis) {
         return signInContext(request, resolveContext(TimeUnit.MILLISECONDS.toSeconds(timeMillis)));
     }
 
     /** Signs with the credentials and time of a recent {@link #sign} call, or returns null if there was none. Never blocks. */
     @Nullable
-    HttpRequest trySign(S3Request request, long timeMillis) {
+    RequestHead trySign(S3Request request, long timeMillis) {
         SigningContext context = cachedContext;
         if (context == null
                 || Math.abs(TimeUnit.MILLISECONDS.toSeconds(timeMillis) - context.epochSecond())
@@ -67,42 +79,26 @@ final class RequestSigner {
         return signInContext(request, context);
     }
 
-    private HttpRequest signInContext(S3Request request, SigningContext context) {
-        request.putHeader("host", hostHeader)
-                .putHeader("x-amz-content-sha256", UNSIGNED_PAYLOAD)
-                .putHeader("x-amz-date", context.timestamp());
-        if (context.credentials() instanceof AwsSessionCredentials session) {
-            request.putHeader("x-amz-security-token", session.sessionToken().strip());
-        }
+    private RequestHead signInContext(S3Request request, SigningContext context) {
+        var headers = new StringBuilder(128);
+        var names = new StringBuilder(128);
+var lines = new StringBuilder(128);
+        request.putHeader("host", hostHeader).getHeaders().forEach((name, value) -> {
+            headers.append(name).append(':').append(value).append('\n');
+            names.append(name).append(';');
+lines.append(name).append(": ").append(value).append("\r\n");
+        });
+        String canonicalHeaders = headers.append(context.commonHeaders()).toString();
+        String headerNames = names.append(context.commonNames()).toString();
         String path = request.getEncodedPath();
         String query = request.formatQuery();
-        var head = new DefaultHttpRequest(
-                HttpVersion.HTTP_1_1, request.getMethod(), query.isEmpty() ? path : path + "?" + query);
-        var canonicalHeaders = new StringBuilder(256);
-        for (Map.Entry<String, String> header : request.getHeaders().entrySet()) {
-            head.headers().add(header.getKey(), header.getValue());
-            canonicalHeaders
-                    .append(header.getKey())
-                    .append(':')
-                    .append(header.getValue())
-                    .append('\n');
-        }
-        String headerNames = String.join(";", request.getHeaders().keySet());
-        byte[] canonicalRequest = joinLines(
-                request.getMethod().name(), path, query, canonicalHeaders.toString(), headerNames, UNSIGNED_PAYLOAD);
-        byte[] stringToSign = joinLines(
-                ALGORITHM,
-                context.timestamp(),
-                context.scope(),
-                Hashing.sha256().hashBytes(canonicalRequest).toString());
-        head.headers()
-                .add(
-                        "authorization",
-                        ALGORITHM + " Credential="
-                                + context.credentials().accessKeyId().strip() + "/" + context.scope()
-                                + ", SignedHeaders=" + headerNames + ", Signature="
-                                + context.hmac().hashBytes(stringToSign));
-        return head;
+        String canonicalRequest = request.getMethod().name() + '\n' + path + '\n' + query + '\n' + canonicalHeaders + '\n' + headerNames + '\n' + UNSIGNED_PAYLOAD;
+        String signature = computeHexHash(context.hmac(), context.signedPrefix() + computeHexHash(Hashing.sha256(), canonicalRequest));
+        return new RequestHead(
+                request.getMethod(),
+                query.isEmpty() ? path : path + "?" + query,
+                lines + context.commonLines() + "authorization: " + ALGORITHM + " Credential=" + context.credential()
+                        + ", SignedHeaders=" + headerNames + ", Signature=" + signature + "\r\n");
     }
 
     private SigningContext resolveContext(long epochSecond) {
@@ -135,10 +131,23 @@ final class RequestSigner {
         for (String component : scope) {
             hmac = Hashing.hmacSha256(hmac.hashBytes(component.getBytes(UTF_8)).asBytes());
         }
-        return new SigningContext(credentials, epochSecond, timestamp, String.join("/", scope), hmac);
+        String headers = "x-amz-content-sha256:" + UNSIGNED_PAYLOAD + "\nx-amz-date:" + timestamp + "\n";
+        String names = "x-amz-content-sha256;x-amz-date";
+        if (credentials instanceof AwsSessionCredentials session) {
+            headers += TOKEN_HEADER + ":" + checkHeaderValue(TOKEN_HEADER, session.sessionToken().strip()) + "\n";
+            names += ";" + TOKEN_HEADER;
+        }
+        String scopeText = String.join("/", scope);
+        return new SigningContext(credentials, epochSecond, headers, names, headers.replaceAll("(.*?):(.*)\n", "$1: $2\r\n") + "user-agent: " + userAgent + "\r\n", ALGORITHM + '\n' + timestamp + '\n' + scopeText + '\n',
+                checkHeaderValue("authorization", credentials.accessKeyId().strip() + "/" + scopeText), hmac);
     }
 
-    private static byte[] joinLines(String... lines) {
-        return String.join("\n", lines).getBytes(UTF_8);
+    private static String checkHeaderValue(String name, String value) {
+        checkArgument(HttpHeaderValidationUtil.validateValidHeaderValue(value) == -1, "the credentials have a character that header %s cannot hold", name);
+        return value;
+    }
+
+    private static String computeHexHash(HashFunction function, String text) {
+        return HexFormat.of().formatHex(function.hashBytes(text.getBytes(UTF_8)).asBytes());
     }
 }

@@ -24,7 +24,7 @@ final class S3Request {
         return this;
     }
 
-    /** Adds a signed header. {@code name} is in lower case, and {@code value} has no leading or repeated spaces. */
+    /** Adds a signed header. {@code name} is in lower case and sorts before "x-amz-content-sha256". {@code value} has no white space. */
     S3Request putHeader(String name, String value) {
         headers.put(name, value);
         return this;

@@ -94,7 +94,7 @@ class DnsRotationTest {
 
     private String requestServerAddress(String path) throws IOException {
         FullHttpResponse response = HttpTransport.awaitResponse(transport.send(
-                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path), Unpooled.EMPTY_BUFFER));
+                new RequestHead(HttpMethod.GET, path, ""), Unpooled.EMPTY_BUFFER));
         response.release();
         return response.headers().get(ADDRESS_HEADER);
     }

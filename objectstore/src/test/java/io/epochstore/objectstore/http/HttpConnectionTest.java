@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** A connection's timeouts, on a channel whose time and writes advance only when the test says so. */
 class HttpConnectionTest {
-    private final EmbeddedChannel channel = new EmbeddedChannel(new HttpRequestEncoder(), new HttpResponseDecoder());
+    private final EmbeddedChannel channel = new EmbeddedChannel(new HttpResponseDecoder());
     private final Queue<ChannelPromise> pendingWrites = new ArrayDeque<>();
     private HttpConnection connection;
     private CompletableFuture<FullHttpResponse> response;
@@ -44,7 +44,7 @@ class HttpConnectionTest {
             }
         });
         response = connection.send(
-                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/"),
+                new RequestHead(HttpMethod.PUT, "/", ""),
                 Unpooled.wrappedBuffer(new byte[1 << 20]));
         channel.runPendingTasks();
     }

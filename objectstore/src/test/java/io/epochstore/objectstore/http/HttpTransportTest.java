@@ -119,7 +119,7 @@ class HttpTransportTest {
         try (var silentServer = new ServerSocket(0, 2, InetAddress.getLoopbackAddress())) {
             connect("http://127.0.0.1:" + silentServer.getLocalPort(), LONG_TIMEOUT);
             CompletableFuture<FullHttpResponse> response = transport.send(
-                    new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"), Unpooled.EMPTY_BUFFER);
+                    new RequestHead(HttpMethod.GET, "/", ""), Unpooled.EMPTY_BUFFER);
             try (Socket socket = silentServer.accept()) {
                 assertThat(socket.getInputStream().read()).isEqualTo('G');
                 transport.close();
@@ -199,7 +199,7 @@ class HttpTransportTest {
     private void assertEcho(String path, int length) throws IOException {
         byte[] bytes = new byte[length];
         new Random(length).nextBytes(bytes);
-        var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, path);
+        var request = new RequestHead(HttpMethod.PUT, path, "");
         ByteBuf body = allocator.buffer(length).writeBytes(bytes);
         try {
             FullHttpResponse response = HttpTransport.awaitResponse(transport.send(request, body));

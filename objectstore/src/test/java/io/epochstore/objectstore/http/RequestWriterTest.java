@@ -30,8 +30,8 @@ class RequestWriterTest {
         ByteBuf body = Unpooled.wrappedBuffer(new byte[1 << 20]);
         var writer = new RequestWriter(channel, body);
 
-        writer.start(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/"));
-        assertThat(pendingWrites).as("the head, 8 slices and the end").hasSize(10);
+        writer.start(new RequestHead(HttpMethod.PUT, "/", ""));
+        assertThat(pendingWrites).as("the head and 8 slices").hasSize(9);
         while (pendingWrites.size() > 1) {
             pendingWrites.remove().trySuccess();
         }

@@ -1,5 +1,8 @@
 package io.epochstore.objectstore.s3;
 
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import io.epochstore.objectstore.http.RequestHead;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -41,7 +44,7 @@ class RequestSignerTest {
     })
     void signsForHostAndScopeOfBucket(String uri, String expectedHost, String expectedScope) {
         BucketEndpoint endpoint = BucketEndpoint.resolve(StoreUri.parse(uri));
-        HttpHeaders headers = signRequest(new RequestSigner(endpoint, credentials::next));
+        HttpHeaders headers = signRequest(createSigner(endpoint, credentials::next));
         assertThat(headers.get("Host")).isEqualTo(expectedHost);
         assertThat(headers.get("Authorization"))
                 .contains("Credential=first/19700101/" + expectedScope + "/aws4_request");
@@ -51,14 +54,14 @@ class RequestSignerTest {
     @Test
     void usesRefreshedCredentials() {
         BucketEndpoint endpoint = BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1"));
-        var signer = new RequestSigner(endpoint, credentials::next);
+        var signer = createSigner(endpoint, credentials::next);
         assertThat(signRequest(signer).get("X-Amz-Security-Token")).isEqualTo("first-token");
         assertThat(signRequest(signer).get("X-Amz-Security-Token")).isEqualTo("second-token");
     }
 
     @Test
     void failedRefreshThrowsTheExceptionThatTheStoreRetries() {
-        var signer = new RequestSigner(BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1")), () -> {
+        var signer = createSigner(BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1")), () -> {
             throw new IllegalStateException("credential_process failed");
         });
         assertThatExceptionOfType(SdkException.class)
@@ -71,7 +74,7 @@ class RequestSignerTest {
     void matchesSignaturesOfSdk(String text) {
         BucketEndpoint endpoint = BucketEndpoint.resolve(StoreUri.parse("s3://fleet?endpoint=https://localhost:443"));
         for (AwsCredentials identity : List.of(AwsBasicCredentials.create("id", "secret"), credentials.next())) {
-            var signer = new RequestSigner(endpoint, () -> identity);
+            var signer = createSigner(endpoint, () -> identity);
             // The same second, the next second, the next day, and a step back.
             for (long timeMillis : new long[] {0, 999, 1000, 86_400_000, 5000}) {
                 S3Request request = new S3Request(HttpMethod.PUT, "/fleet/" + S3Protocol.encodeKey(text))
@@ -88,7 +91,7 @@ class RequestSignerTest {
                         .putHeader("x-amz-checksum-crc32c", "AAAAAA==")
                         .putHeader("If-None-Match", "*")
                         .build();
-                assertThat(signer.sign(request, timeMillis).headers().get("Authorization"))
+                assertThat(parseHeaders(signer.sign(request, timeMillis)).get("Authorization"))
                         .isEqualTo(computeSdkAuthorization(sdkRequest, identity, timeMillis));
             }
         }
@@ -96,19 +99,19 @@ class RequestSignerTest {
 
     @Test
     void signsWithoutBlockingOnlyWithRecentCredentials() {
-        var signer = new RequestSigner(
+        var signer = createSigner(
                 BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1")), credentials::next);
         var request = new S3Request(HttpMethod.GET, "");
         assertThat(signer.trySign(request, 0)).isNull();
         HttpHeaders expected = signRequest(signer);
-        assertThat(signer.trySign(request, 5000).headers()).isEqualTo(expected);
+        assertThat(parseHeaders(signer.trySign(request, 5000))).isEqualTo(expected);
         assertThat(signer.trySign(request, 6000)).isNull();
     }
 
     @Test
     void refusesLineBreakInHeaderValue() {
         BucketEndpoint endpoint = BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1"));
-        var signer = new RequestSigner(endpoint, () -> AwsSessionCredentials.create("id", "secret", "one\r\nhunter2"));
+        var signer = createSigner(endpoint, () -> AwsSessionCredentials.create("id", "secret", "one\r\nhunter2"));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> signRequest(signer))
                 .withMessageContaining("x-amz-security-token")
@@ -134,6 +137,13 @@ class RequestSignerTest {
     }
 
     private static HttpHeaders signRequest(RequestSigner signer) {
-        return signer.sign(new S3Request(HttpMethod.GET, ""), 0).headers();
-    }
+        return parseHeaders(signer.sign(new S3Request(HttpMethod.GET, ""), 0)); }
+
+private static RequestSigner createSigner(BucketEndpoint endpoint, AwsCredentialsProvider provider) { return new RequestSigner(endpoint, provider, "test"); }
+
+private static HttpHeaders parseHeaders(RequestHead head) {
+var headers = new DefaultHttpHeaders();
+head.headerLines().lines().map(line -> line.split(":", 2)).forEach(parts -> headers.add(parts[0], parts[1]));
+return headers;
+}
 }
