@@ -12,8 +12,6 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
@@ -96,7 +94,10 @@ final class Connector {
         }
         var headerLines = new StringBuilder(head.headerLines());
         proxy.headers().forEach(header -> headerLines.append(header.getKey() + ": " + header.getValue() + "\r\n"));
-        return new RequestHead(head.method(), "http://" + host + (port == 80 ? "" : ":" + port) + head.target(), headerLines.toString());
+        return new RequestHead(
+                head.method(),
+                "http://" + host + (port == 80 ? "" : ":" + port) + head.target(),
+                headerLines.toString());
     }
 
     /** Returns a completed future. {@code address} is that of the proxy, if there is one. */
@@ -152,9 +153,7 @@ final class Connector {
                 channel.config().setRecvByteBufAllocator(new InPlaceReceiveAllocator(channel.pipeline()));
             }
             channel.pipeline()
-                    .addLast(
-                            
-                            new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE)));
+                    .addLast(new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE)));
         }
     }
 }

@@ -10,7 +10,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpTransport implements AutoCloseable {
     /** Below this, loops whose bursts alternate would keep closing the connections of each other. */
-private static final int MIN_POOL_SIZE = 256;
+    private static final int MIN_POOL_SIZE = 256;
 
-private final Connector connector;
+    private final Connector connector;
     private final Duration stallTimeout;
     private final Environment environment;
     private final EventLoopPool eventLoops;
@@ -87,13 +86,13 @@ private final Connector connector;
     public CompletableFuture<FullHttpResponse> send(RequestHead head, ByteBuf body) {
         ConnectionGroup group = selectGroup();
         HttpConnection idle = group.pollIdleConnection();
-if (idle != null) {
-return sendOnConnection(group, idle, head, body);
-}
-if (channels.size() >= MIN_POOL_SIZE) {
-closeOneIdleConnection();
-}
-return sendOnNewConnection(group, head, body);
+        if (idle != null) {
+            return sendOnConnection(group, idle, head, body);
+        }
+        if (channels.size() >= MIN_POOL_SIZE) {
+            closeOneIdleConnection();
+        }
+        return sendOnNewConnection(group, head, body);
     }
 
     /** Like {@link #send}, on a new connection that applies {@code pause}. */
@@ -135,8 +134,11 @@ return sendOnNewConnection(group, head, body);
         }
     }
 
-    private CompletableFuture<FullHttpResponse> sendOnNewConnection(ConnectionGroup group, RequestHead head, ByteBuf body, ChannelHandler... extraHandlers) {
-        return environment.scheduler().fork("connect", () -> openConnection(group, extraHandlers))
+    private CompletableFuture<FullHttpResponse> sendOnNewConnection(
+            ConnectionGroup group, RequestHead head, ByteBuf body, ChannelHandler... extraHandlers) {
+        return environment
+                .scheduler()
+                .fork("connect", () -> openConnection(group, extraHandlers))
                 .thenCompose(connection -> sendOnConnection(group, connection, head, body));
     }
 
@@ -173,12 +175,13 @@ return sendOnNewConnection(group, head, body);
      * @param idleConnections most recently used first, so that surplus connections stay idle and close
      */
     private record ConnectionGroup(EventLoop eventLoop, Deque<HttpConnection> idleConnections) {
-@Nullable HttpConnection pollIdleConnection() {
-HttpConnection connection = idleConnections.pollFirst();
-while (connection != null && !connection.tryAcquire()) {
-connection = idleConnections.pollFirst();
-}
-return connection;
-}
-}
+        @Nullable
+        HttpConnection pollIdleConnection() {
+            HttpConnection connection = idleConnections.pollFirst();
+            while (connection != null && !connection.tryAcquire()) {
+                connection = idleConnections.pollFirst();
+            }
+            return connection;
+        }
+    }
 }

@@ -13,7 +13,8 @@ import java.nio.charset.StandardCharsets;
 public record RequestHead(HttpMethod method, String target, String headerLines) {
     ByteBuf encode(int contentLength, ByteBufAllocator allocator) {
         String end = contentLength == 0 ? "\r\n" : "content-length: " + contentLength + "\r\n\r\n";
-        byte[] bytes = (method.name() + " " + target + " HTTP/1.1\r\n" + headerLines + end).getBytes(StandardCharsets.ISO_8859_1);
+        byte[] bytes = (method.name() + " " + target + " HTTP/1.1\r\n" + headerLines + end)
+                .getBytes(StandardCharsets.ISO_8859_1);
         return allocator.directBuffer(bytes.length).writeBytes(bytes);
     }
 

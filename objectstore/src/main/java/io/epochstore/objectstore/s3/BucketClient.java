@@ -3,6 +3,7 @@ package io.epochstore.objectstore.s3;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.http.HttpTransport;
+import io.epochstore.objectstore.http.RequestHead;
 import io.epochstore.objectstore.http.UploadPause;
 import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Scheduler;
@@ -10,7 +11,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.epochstore.objectstore.http.RequestHead;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +31,6 @@ final class BucketClient implements AutoCloseable {
     private final Clock clock;
     private final StoreClock storeClock;
     private final DateHeaderParser dateParser = new DateHeaderParser();
-    
 
     /** Takes ownership of {@code transport}. */
     BucketClient(
@@ -48,7 +47,6 @@ final class BucketClient implements AutoCloseable {
         this.transport = transport;
         this.clock = clock;
         this.storeClock = new StoreClock(clock);
-        
     }
 
     BucketEndpoint getEndpoint() {

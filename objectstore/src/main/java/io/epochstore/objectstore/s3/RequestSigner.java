@@ -1,21 +1,18 @@
 package io.epochstore.objectstore.s3;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import io.netty.handler.codec.http.HttpHeaderValidationUtil;
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.epochstore.objectstore.http.RequestHead;
-import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -32,7 +29,7 @@ import software.amazon.awssdk.core.exception.SdkClientException;
 final class RequestSigner {
     private static final String ALGORITHM = "AWS4-HMAC-SHA256";
     private static final String TOKEN_HEADER = "x-amz-security-token";
-private static final String UNSIGNED_PAYLOAD = "UNSIGNED-PAYLOAD";
+    private static final String UNSIGNED_PAYLOAD = "UNSIGNED-PAYLOAD";
     private static final DateTimeFormatter TIMESTAMP_FORMAT =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -41,7 +38,7 @@ private static final String UNSIGNED_PAYLOAD = "UNSIGNED-PAYLOAD";
 
     private final BucketEndpoint endpoint;
     private final String hostHeader;
-private final String userAgent;
+    private final String userAgent;
     private final AwsCredentialsProvider credentialsProvider;
     private volatile @Nullable SigningContext cachedContext;
 
@@ -53,10 +50,18 @@ private final String userAgent;
      * @param signedPrefix the string to sign, without the hash of the request
      * @param credential the access key id and the scope
      */
-    private record SigningContext(AwsCredentials credentials, long epochSecond, String commonHeaders, String commonNames, String commonLines, String signedPrefix, String credential, HashFunction hmac) {}
+    private record SigningContext(
+            AwsCredentials credentials,
+            long epochSecond,
+            String commonHeaders,
+            String commonNames,
+            String commonLines,
+            String signedPrefix,
+            String credential,
+            HashFunction hmac) {}
 
     RequestSigner(BucketEndpoint endpoint, AwsCredentialsProvider credentialsProvider, String userAgent) {
-this.userAgent = userAgent;
+        this.userAgent = userAgent;
         this.endpoint = endpoint;
         this.hostHeader = endpoint.formatHostHeader();
         this.credentialsProvider = credentialsProvider;
@@ -82,18 +87,29 @@ this.userAgent = userAgent;
     private RequestHead signInContext(S3Request request, SigningContext context) {
         var headers = new StringBuilder(128);
         var names = new StringBuilder(128);
-var lines = new StringBuilder(128);
+        var lines = new StringBuilder(128);
         request.putHeader("host", hostHeader).getHeaders().forEach((name, value) -> {
             headers.append(name).append(':').append(value).append('\n');
             names.append(name).append(';');
-lines.append(name).append(": ").append(value).append("\r\n");
+            lines.append(name).append(": ").append(value).append("\r\n");
         });
         String canonicalHeaders = headers.append(context.commonHeaders()).toString();
         String headerNames = names.append(context.commonNames()).toString();
         String path = request.getEncodedPath();
         String query = request.formatQuery();
-        String canonicalRequest = request.getMethod().name() + '\n' + path + '\n' + query + '\n' + canonicalHeaders + '\n' + headerNames + '\n' + UNSIGNED_PAYLOAD;
-        String signature = computeHexHash(context.hmac(), context.signedPrefix() + computeHexHash(Hashing.sha256(), canonicalRequest));
+        String canonicalRequest = request.getMethod().name()
+                + '\n'
+                + path
+                + '\n'
+                + query
+                + '\n'
+                + canonicalHeaders
+                + '\n'
+                + headerNames
+                + '\n'
+                + UNSIGNED_PAYLOAD;
+        String signature = computeHexHash(
+                context.hmac(), context.signedPrefix() + computeHexHash(Hashing.sha256(), canonicalRequest));
         return new RequestHead(
                 request.getMethod(),
                 query.isEmpty() ? path : path + "?" + query,
@@ -134,16 +150,27 @@ lines.append(name).append(": ").append(value).append("\r\n");
         String headers = "x-amz-content-sha256:" + UNSIGNED_PAYLOAD + "\nx-amz-date:" + timestamp + "\n";
         String names = "x-amz-content-sha256;x-amz-date";
         if (credentials instanceof AwsSessionCredentials session) {
-            headers += TOKEN_HEADER + ":" + checkHeaderValue(TOKEN_HEADER, session.sessionToken().strip()) + "\n";
+            headers += TOKEN_HEADER + ":"
+                    + checkHeaderValue(TOKEN_HEADER, session.sessionToken().strip()) + "\n";
             names += ";" + TOKEN_HEADER;
         }
         String scopeText = String.join("/", scope);
-        return new SigningContext(credentials, epochSecond, headers, names, headers.replaceAll("(.*?):(.*)\n", "$1: $2\r\n") + "user-agent: " + userAgent + "\r\n", ALGORITHM + '\n' + timestamp + '\n' + scopeText + '\n',
-                checkHeaderValue("authorization", credentials.accessKeyId().strip() + "/" + scopeText), hmac);
+        return new SigningContext(
+                credentials,
+                epochSecond,
+                headers,
+                names,
+                headers.replaceAll("(.*?):(.*)\n", "$1: $2\r\n") + "user-agent: " + userAgent + "\r\n",
+                ALGORITHM + '\n' + timestamp + '\n' + scopeText + '\n',
+                checkHeaderValue("authorization", credentials.accessKeyId().strip() + "/" + scopeText),
+                hmac);
     }
 
     private static String checkHeaderValue(String name, String value) {
-        checkArgument(HttpHeaderValidationUtil.validateValidHeaderValue(value) == -1, "the credentials have a character that header %s cannot hold", name);
+        checkArgument(
+                HttpHeaderValidationUtil.validateValidHeaderValue(value) == -1,
+                "the credentials have a character that header %s cannot hold",
+                name);
         return value;
     }
 

@@ -9,10 +9,8 @@ import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -93,8 +91,8 @@ class DnsRotationTest {
     }
 
     private String requestServerAddress(String path) throws IOException {
-        FullHttpResponse response = HttpTransport.awaitResponse(transport.send(
-                new RequestHead(HttpMethod.GET, path, ""), Unpooled.EMPTY_BUFFER));
+        FullHttpResponse response = HttpTransport.awaitResponse(
+                transport.send(new RequestHead(HttpMethod.GET, path, ""), Unpooled.EMPTY_BUFFER));
         response.release();
         return response.headers().get(ADDRESS_HEADER);
     }

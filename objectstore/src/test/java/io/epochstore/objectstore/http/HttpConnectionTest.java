@@ -9,12 +9,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponseDecoder;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.ReferenceCountUtil;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -43,9 +40,7 @@ class HttpConnectionTest {
                 pendingWrites.add(promise);
             }
         });
-        response = connection.send(
-                new RequestHead(HttpMethod.PUT, "/", ""),
-                Unpooled.wrappedBuffer(new byte[1 << 20]));
+        response = connection.send(new RequestHead(HttpMethod.PUT, "/", ""), Unpooled.wrappedBuffer(new byte[1 << 20]));
         channel.runPendingTasks();
     }
 

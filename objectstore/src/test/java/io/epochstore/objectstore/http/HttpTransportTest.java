@@ -12,10 +12,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -118,8 +116,8 @@ class HttpTransportTest {
     void closeFailsCurrentAndLaterRequests() throws IOException {
         try (var silentServer = new ServerSocket(0, 2, InetAddress.getLoopbackAddress())) {
             connect("http://127.0.0.1:" + silentServer.getLocalPort(), LONG_TIMEOUT);
-            CompletableFuture<FullHttpResponse> response = transport.send(
-                    new RequestHead(HttpMethod.GET, "/", ""), Unpooled.EMPTY_BUFFER);
+            CompletableFuture<FullHttpResponse> response =
+                    transport.send(new RequestHead(HttpMethod.GET, "/", ""), Unpooled.EMPTY_BUFFER);
             try (Socket socket = silentServer.accept()) {
                 assertThat(socket.getInputStream().read()).isEqualTo('G');
                 transport.close();

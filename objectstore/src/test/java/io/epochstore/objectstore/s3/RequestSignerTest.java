@@ -1,13 +1,12 @@
 package io.epochstore.objectstore.s3;
 
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import io.epochstore.objectstore.http.RequestHead;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.base.Throwables;
+import io.epochstore.objectstore.http.RequestHead;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Clock;
@@ -22,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpMethod;
@@ -99,8 +99,8 @@ class RequestSignerTest {
 
     @Test
     void signsWithoutBlockingOnlyWithRecentCredentials() {
-        var signer = createSigner(
-                BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1")), credentials::next);
+        var signer =
+                createSigner(BucketEndpoint.resolve(StoreUri.parse("s3://fleet?region=eu-west-1")), credentials::next);
         var request = new S3Request(HttpMethod.GET, "");
         assertThat(signer.trySign(request, 0)).isNull();
         HttpHeaders expected = signRequest(signer);
@@ -137,13 +137,16 @@ class RequestSignerTest {
     }
 
     private static HttpHeaders signRequest(RequestSigner signer) {
-        return parseHeaders(signer.sign(new S3Request(HttpMethod.GET, ""), 0)); }
+        return parseHeaders(signer.sign(new S3Request(HttpMethod.GET, ""), 0));
+    }
 
-private static RequestSigner createSigner(BucketEndpoint endpoint, AwsCredentialsProvider provider) { return new RequestSigner(endpoint, provider, "test"); }
+    private static RequestSigner createSigner(BucketEndpoint endpoint, AwsCredentialsProvider provider) {
+        return new RequestSigner(endpoint, provider, "test");
+    }
 
-private static HttpHeaders parseHeaders(RequestHead head) {
-var headers = new DefaultHttpHeaders();
-head.headerLines().lines().map(line -> line.split(":", 2)).forEach(parts -> headers.add(parts[0], parts[1]));
-return headers;
-}
+    private static HttpHeaders parseHeaders(RequestHead head) {
+        var headers = new DefaultHttpHeaders();
+        head.headerLines().lines().map(line -> line.split(":", 2)).forEach(parts -> headers.add(parts[0], parts[1]));
+        return headers;
+    }
 }
