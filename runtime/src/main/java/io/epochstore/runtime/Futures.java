@@ -54,6 +54,15 @@ public final class Futures {
         return failure instanceof CompletionException && cause != null ? cause : failure;
     }
 
+    /** Runs {@code action}, and passes its exception to the current thread's uncaught exception handler. */
+    public static void runReportingFailure(Runnable action) {
+        try {
+            action.run();
+        } catch (RuntimeException | Error defect) {
+            reportUncaught(defect);
+        }
+    }
+
     static void reportUncaught(Throwable defect) {
         Thread thread = Thread.currentThread();
         thread.getUncaughtExceptionHandler().uncaughtException(thread, defect);

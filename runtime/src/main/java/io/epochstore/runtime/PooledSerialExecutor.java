@@ -48,11 +48,7 @@ final class PooledSerialExecutor implements SerialExecutor {
     private void runPendingActions() {
         int actionCount = pendingCount.get();
         for (int index = 0; index < actionCount; index++) {
-            try {
-                actions.remove().run();
-            } catch (RuntimeException | Error defect) {
-                Futures.reportUncaught(defect);
-            }
+            Futures.runReportingFailure(actions.remove());
         }
         if (pendingCount.addAndGet(-actionCount) > 0) {
             pool.execute(this::runPendingActions);

@@ -23,6 +23,11 @@ public interface Scheduler {
     /** Returns an executor for one set of thread-confined state. */
     SerialExecutor newSerialExecutor();
 
+    /** Returns the sockets that the executors' threads read on the commit tick. */
+    default TickInput getTickInput() {
+        return TickInput.NONE;
+    }
+
     /** Runs {@code task} on a new virtual thread and returns its result or exception. */
     default <T> CompletableFuture<T> fork(String name, Supplier<T> task) {
         return CompletableFuture.supplyAsync(task, runnable -> start(name, runnable));

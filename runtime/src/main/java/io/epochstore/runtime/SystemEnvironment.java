@@ -58,6 +58,11 @@ public final class SystemEnvironment {
             return new PooledSerialExecutor(pool);
         }
 
+        @Override
+        public TickInput getTickInput() {
+            return pool instanceof TickInput input ? input : TickInput.NONE;
+        }
+
         private static boolean block(BlockingGet blockingGet) {
             try {
                 blockingGet.run();

@@ -1,5 +1,6 @@
 package io.epochstore.core.api;
 
+import io.epochstore.runtime.Futures;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -56,11 +57,20 @@ public interface SegmentStore {
     /**
      * Applies each append exactly once and returns the offsets in request order; a retry returns the original offset.
      * The whole batch may fail with {@code OVERLOADED}, {@code NOT_OWNER} or {@code OUTCOME_UNKNOWN}. The container
-     * verifies the checksums and charges the payloads to {@link ContainerFactory#getAppendBudget()}. It holds them for as long as the store is unavailable, so they must not be slices of a larger buffer.
-     *
-     * @param releasePayloads run exactly once, on any thread, as soon as the payloads are no longer needed
+     * takes ownership of {@code appends}, verifies the checksums, and charges the payloads to
+     * {@link ContainerFactory#getAppendBudget()}.
      */
-    CompletableFuture<List<Outcome<Long>>> append(List<Append> appends, Runnable releasePayloads);
+    CompletableFuture<AppendResults> append(AppendColumns appends);
+
+    /** Like {@link #append(AppendColumns)}, but copies the payloads, and then runs {@code releasePayloads}. */
+    default CompletableFuture<List<Outcome<Long>>> append(List<Append> appends, Runnable releasePayloads) {
+        AppendColumns columns = AppendColumns.copyOf(appends);
+        releasePayloads.run();
+        var outcomes = new CompletableFuture<List<Outcome<Long>>>();
+        Futures.addCallback(
+                append(columns), results -> outcomes.complete(results.toOutcomes()), outcomes::completeExceptionally);
+        return outcomes;
+    }
 
     /** Refuses all later appends. Idempotent. */
     CompletableFuture<SegmentInfo> sealSegment(long segmentId);

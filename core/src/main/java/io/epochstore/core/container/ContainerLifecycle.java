@@ -183,6 +183,9 @@ final class ContainerLifecycle {
     }
 
     private void dispatchCommand(Command<?> command) {
+        if (phase != Phase.SERVING) {
+            command.detachPayloads(node.allocator());
+        }
         dispatch(new Request(current -> current.submitCommand(command), command::fail, /* mutation= */ true));
     }
 

@@ -1,6 +1,7 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.api.Append;
+import io.epochstore.core.api.AppendColumns;
+import io.epochstore.core.api.AppendResults;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.NameScope;
@@ -60,8 +61,8 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope) implement
     }
 
     @Override
-    public CompletableFuture<List<Outcome<Long>>> append(List<Append> appends, Runnable releasePayloads) {
-        return submitCommand(new AppendCommand(appends, releasePayloads));
+    public CompletableFuture<AppendResults> append(AppendColumns appends) {
+        return submitCommand(new AppendCommand(appends));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.epochstore.runtime.eventloop;
 
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.TickInput;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.IoEventLoop;
@@ -21,6 +23,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.StreamSupport;
 
@@ -30,9 +34,10 @@ import java.util.stream.StreamSupport;
  * <p>Waking another thread costs more than most tasks, so work stays on the loop that caused it. Only a busy loop passes
  * work on. Sockets use epoll where it is available, and NIO elsewhere. See journal/event-loops.md.
  */
-public final class EventLoopPool extends MultiThreadIoEventLoopGroup {
+public final class EventLoopPool extends MultiThreadIoEventLoopGroup implements TickInput {
     private final LongSupplier nanoClock;
     private final List<MeteredEventLoop> loops;
+    private final ConnectionBalancer balancer;
 
     /** Creates {@code threadCount} loops, each of which starts its daemon thread when it is first used. */
     public EventLoopPool(String name, int threadCount) {
@@ -49,6 +54,7 @@ public final class EventLoopPool extends MultiThreadIoEventLoopGroup {
         this.loops = StreamSupport.stream(spliterator(), false)
                 .map(MeteredEventLoop.class::cast)
                 .toList();
+        this.balancer = new ConnectionBalancer(loops, nanoClock.getAsLong());
     }
 
     /** Returns an unconnected socket of the type that a pool accepts. */
@@ -86,13 +92,51 @@ public final class EventLoopPool extends MultiThreadIoEventLoopGroup {
     }
 
     /**
-     * Registers a long-lived connection on the loop that has the fewest. It cannot change loops, and its load is still
-     * unknown, so connections are spread even while the pool is idle.
+     * Registers a long-lived connection on the loop that has the fewest. Unless it is adopted, it cannot change
+     * loops, so connections are spread even while the pool is idle.
      */
     @Override
     public ChannelFuture register(Channel channel) {
         return Collections.min(loops, Comparator.comparingInt(MeteredEventLoop::getConnectionCount))
                 .registerConnection(channel);
+    }
+
+    /** Takes over the choice of a loop for {@code channel}, which is registered with this pool. */
+    public MovableConnection adoptConnection(Channel channel) {
+        var connection = new MovableConnection(channel);
+        balancer.addConnection(connection);
+        channel.closeFuture().addListener(_ -> balancer.removeConnection(connection));
+        return connection;
+    }
+
+    @Override
+    public void readSockets(Runnable onRead) {
+        balancer.sampleLoad(nanoClock.getAsLong());
+        visitTickReaders(TickReader::readOnTick, onRead);
+    }
+
+    @Override
+    public void resumeReadingOnArrival() {
+        visitTickReaders(reader -> reader.setDeferred(false), () -> {});
+    }
+
+    private void visitTickReaders(Consumer<TickReader> action, Runnable onVisited) {
+        var remainingCount = new AtomicInteger(loops.size());
+        Runnable countDown = () -> {
+            if (remainingCount.decrementAndGet() == 0) {
+                onVisited.run();
+            }
+        };
+        for (MeteredEventLoop loop : loops) {
+            if (loop.getTickReaders().isEmpty()) {
+                countDown.run();
+            } else {
+                loop.execute(() -> {
+                    Futures.runReportingFailure(() -> loop.getTickReaders().forEach(action));
+                    countDown.run();
+                });
+            }
+        }
     }
 
     /** Runs {@code action} after the caller's current task, on the same thread if that is one of the loops. */

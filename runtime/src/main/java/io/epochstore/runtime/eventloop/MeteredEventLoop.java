@@ -6,6 +6,8 @@ import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -17,6 +19,7 @@ final class MeteredEventLoop extends SingleThreadIoEventLoop {
     private final LongSupplier nanoClock;
     private final UtilizationMeter meter;
     private final AtomicInteger connectionCount = new AtomicInteger();
+    private final Set<TickReader> tickReaders = ConcurrentHashMap.newKeySet();
     private final MeteringContext context = new MeteringContext();
 
     MeteredEventLoop(
@@ -32,6 +35,15 @@ final class MeteredEventLoop extends SingleThreadIoEventLoop {
 
     boolean isBusy(long nowNanos) {
         return getUtilization(nowNanos) >= BUSY_UTILIZATION;
+    }
+
+    long getBusyNanos(long nowNanos) {
+        return meter.getBusyNanos(nowNanos);
+    }
+
+    /** Returns a set that only this loop may change. */
+    Set<TickReader> getTickReaders() {
+        return tickReaders;
     }
 
     int getConnectionCount() {

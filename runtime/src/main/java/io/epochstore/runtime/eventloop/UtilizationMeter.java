@@ -13,15 +13,15 @@ final class UtilizationMeter {
 
     private volatile Period current;
 
-    private record Period(long startNanos, double initialUtilization, boolean busy) {}
+    private record Period(long startNanos, double initialUtilization, long initialBusyNanos, boolean busy) {}
 
     UtilizationMeter(long nowNanos) {
-        this.current = new Period(nowNanos, 0, false);
+        this.current = new Period(nowNanos, 0, 0, false);
     }
 
     /** Records that the thread has been {@code busy}, or else idle, since {@code startNanos}. */
     void startPeriod(long startNanos, boolean busy) {
-        current = new Period(startNanos, getUtilization(startNanos), busy);
+        current = new Period(startNanos, getUtilization(startNanos), getBusyNanos(startNanos), busy);
     }
 
     /** Returns a value from 0 to 1. */
@@ -30,5 +30,11 @@ final class UtilizationMeter {
         double limit = period.busy ? 1 : 0;
         double elapsedNanos = Math.max(0.0, (double) (nowNanos - period.startNanos));
         return limit + (period.initialUtilization - limit) * Math.exp(-elapsedNanos / TIME_CONSTANT.toNanos());
+    }
+
+    /** Returns the total busy time. */
+    long getBusyNanos(long nowNanos) {
+        Period period = current;
+        return period.initialBusyNanos + (period.busy ? Math.max(0, nowNanos - period.startNanos) : 0);
     }
 }

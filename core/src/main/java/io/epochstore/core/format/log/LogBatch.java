@@ -2,52 +2,91 @@ package io.epochstore.core.format.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.core.api.Append;
+import io.epochstore.core.api.AppendColumns;
+import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.LogOperation.AppendData;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 
 /** Collects the operations of one group commit. Not thread-safe. The caller bounds its size. */
 public final class LogBatch {
-    private record Entry(LogOperation operation, ByteBuf payloads, int payloadIndex, int payloadLength) {}
+    private static final int INITIAL_CAPACITY = 64;
 
-    private final List<Entry> entries = new ArrayList<>();
+    // One element for each operation, in commit order. A source is a LogOperation, or the AppendColumns of an append.
+    private Object[] sources = new Object[INITIAL_CAPACITY];
+    private long[] segmentIds = new long[INITIAL_CAPACITY];
+    private long[] offsets = new long[INITIAL_CAPACITY];
+    private int[] sourceIndexes = new int[INITIAL_CAPACITY];
+    private int[] payloadPositions = new int[INITIAL_CAPACITY];
+    private int size;
 
     /** Adds an operation that has no payload. */
     public void add(LogOperation operation) {
         checkArgument(!(operation instanceof AppendData), "%s needs a payload", operation);
-        entries.add(new Entry(operation, Unpooled.EMPTY_BUFFER, 0, 0));
+        addSource(operation, operation.segmentId());
     }
 
     /**
-     * Adds an append, which must start where the segment's previous append in this batch ends.
+     * Adds the append at {@code index}, whose checksum the caller has verified.
      *
-     * @param payloads borrowed until {@link #assembleChunk} returns
-     * @param payloadIndex the index in {@code payloads} of the append's bytes, whose checksum the caller has verified
+     * @param appends borrowed until the chunk is assembled
+     * @param payloadPosition the total length of the earlier payloads of {@code appends}
+     * @param offset where the segment's previous append in this batch ends, if there is one
      */
+    public void addAppend(AppendColumns appends, int index, int payloadPosition, long offset) {
+        int operationIndex = addSource(appends, appends.getSegmentId(index));
+        offsets[operationIndex] = offset;
+        sourceIndexes[operationIndex] = index;
+        payloadPositions[operationIndex] = payloadPosition;
+    }
+
+    /** Adds a single append, with a copy of its bytes at {@code payloadIndex}. */
     public void addAppend(AppendData append, ByteBuf payloads, int payloadIndex) {
-        entries.add(new Entry(append, payloads, payloadIndex, append.length()));
+        var request = new Append(
+                append.getWriterKey(),
+                append.generation(),
+                append.sequence(),
+                append.acknowledgedSequence(),
+                Append.ANY_OFFSET,
+                append.crc32c(),
+                payloads,
+                payloadIndex,
+                append.length());
+        addAppend(AppendColumns.copyOf(List.of(request)), 0, 0, append.offset());
+    }
+
+    private int addSource(Object source, long segmentId) {
+        if (size == sources.length) {
+            growColumns(2 * size);
+        }
+        sources[size] = source;
+        segmentIds[size] = segmentId;
+        return size++;
+    }
+
+    private void growColumns(int capacity) {
+        sources = Arrays.copyOf(sources, capacity);
+        segmentIds = Arrays.copyOf(segmentIds, capacity);
+        offsets = Arrays.copyOf(offsets, capacity);
+        sourceIndexes = Arrays.copyOf(sourceIndexes, capacity);
+        payloadPositions = Arrays.copyOf(payloadPositions, capacity);
     }
 
     public boolean isEmpty() {
-        return entries.isEmpty();
+        return size == 0;
     }
 
     /** Copies the header and the payloads into one new buffer. */
     public LogChunk assembleChunk(
             UUID clusterId, LogKey key, long committedOffset, long commitTimeMillis, ByteBufAllocator allocator) {
-        long[] segmentIds = new long[entries.size()];
-        for (int index = 0; index < segmentIds.length; index++) {
-            segmentIds[index] = entries.get(index).operation.segmentId();
-        }
-        var groups = new SegmentGroups(segmentIds);
-        byte[] body =
-                LogCodec.encodeBody(committedOffset, commitTimeMillis, groups, index -> entries.get(index).operation);
+        var groups = new SegmentGroups(Arrays.copyOf(segmentIds, size));
+        byte[] body = LogCodec.encodeBody(committedOffset, commitTimeMillis, groups, this::writeOperation);
         byte[] envelope = Envelope.encode(clusterId, key, body);
         var header = new LogHeader(key, body, envelope.length);
         ByteBuf bytes = allocator.buffer(header.sizeBytes(), header.sizeBytes());
@@ -59,14 +98,24 @@ public final class LogBatch {
         }
     }
 
+    private void writeOperation(BinaryWriter body, int index) {
+        if (sources[index] instanceof AppendColumns appends) {
+            LogCodec.writeAppend(appends, sourceIndexes[index], offsets[index], body);
+        } else {
+            LogCodec.writeControlOperation((LogOperation) sources[index], body);
+        }
+    }
+
     /** Copies in commit order, in which the processor can prefetch the sources. */
     private void copyPayloads(SegmentGroups groups, LogHeader header, ByteBuf chunk) {
         int[] nextPositions = header.copyPayloadPositions();
-        for (int index = 0; index < entries.size(); index++) {
-            Entry entry = entries.get(index);
-            int groupIndex = groups.getGroupIndex(index);
-            chunk.setBytes(nextPositions[groupIndex], entry.payloads, entry.payloadIndex, entry.payloadLength);
-            nextPositions[groupIndex] += entry.payloadLength;
+        for (int index = 0; index < size; index++) {
+            if (sources[index] instanceof AppendColumns appends) {
+                int groupIndex = groups.getGroupIndex(index);
+                int length = appends.getLength(sourceIndexes[index]);
+                appends.copyPayload(payloadPositions[index], length, chunk, nextPositions[groupIndex]);
+                nextPositions[groupIndex] += length;
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.format.log;
 
+import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
@@ -15,7 +16,7 @@ import io.epochstore.core.format.log.LogOperation.SealSegment;
 import io.epochstore.core.format.log.LogOperation.SetRetention;
 import io.epochstore.core.format.log.LogOperation.TruncateSegment;
 import java.util.UUID;
-import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 
 /** The stored format of log headers, specified in {@code docs/formats/log.md}. A group is one segment's operations. */
 final class LogCodec {
@@ -37,14 +38,14 @@ final class LogCodec {
             long committedOffset,
             long commitTimeMillis,
             SegmentGroups groups,
-            IntFunction<LogOperation> operationAtIndex) {
+            ObjIntConsumer<BinaryWriter> writeOperationAtIndex) {
         var body = new BinaryWriter((groups.getOperationCount() + 1) * TYPICAL_OPERATION_BYTES);
         body.writeVarLong(committedOffset).writeLong(commitTimeMillis).writeVarInt(groups.getGroupCount());
         for (int groupIndex = 0; groupIndex < groups.getGroupCount(); groupIndex++) {
             int operationCount = groups.getOperationCount(groupIndex);
             body.writeVarLong(groups.getSegmentId(groupIndex)).writeVarInt(operationCount);
             for (int index = 0; index < operationCount; index++) {
-                writeOperation(operationAtIndex.apply(groups.getOperationIndex(groupIndex, index)), body);
+                writeOperationAtIndex.accept(body, groups.getOperationIndex(groupIndex, index));
             }
         }
         return body.toByteArray();
@@ -65,17 +66,21 @@ final class LogCodec {
         }
     }
 
-    private static void writeOperation(LogOperation operation, BinaryWriter writer) {
+    static void writeAppend(AppendColumns appends, int index, long offset, BinaryWriter writer) {
+        writer.writeByte(APPEND_DATA)
+                .writeLong(appends.getWriterIdHigh(index))
+                .writeLong(appends.getWriterIdLow(index))
+                .writeVarLong(appends.getGeneration(index))
+                .writeVarLong(appends.getSequence(index))
+                .writeVarLong(appends.getAcknowledgedSequence(index))
+                .writeVarLong(offset)
+                .writeVarInt(appends.getLength(index))
+                .writeInt(appends.getCrc32c(index));
+    }
+
+    static void writeControlOperation(LogOperation operation, BinaryWriter writer) {
         switch (operation) {
-            case AppendData append ->
-                writer.writeByte(APPEND_DATA)
-                        .writeUuid(append.writerId())
-                        .writeVarLong(append.generation())
-                        .writeVarLong(append.sequence())
-                        .writeVarLong(append.acknowledgedSequence())
-                        .writeVarLong(append.offset())
-                        .writeVarInt(append.length())
-                        .writeInt(append.crc32c());
+            case AppendData append -> throw new IllegalArgumentException(append + " is not a control operation");
             case CreateSegment create ->
                 writeRetention(
                                 create.retention(),

@@ -33,19 +33,24 @@ public final class WriterState {
         openToken = OptionalLong.of(open.openToken());
     }
 
-    public void applyAppend(LogOperation.AppendData append) {
-        continueFrom(append.generation(), append.sequence() - 1);
-        lastSequence = append.sequence();
+    public void applyAppend(long appendGeneration, long sequence, long acknowledgedSequence) {
+        continueFrom(appendGeneration, sequence - 1);
+        lastSequence = sequence;
         appliedAppendCount++;
-        int retryableCount =
-                Math.clamp(lastSequence - append.acknowledgedSequence(), 1, Limits.MAX_UNACKNOWLEDGED_APPENDS);
-        firstRetryableSequence = Math.max(firstRetryableSequence, lastSequence - retryableCount + 1);
+        firstRetryableSequence = advanceFirstRetryableSequence(firstRetryableSequence, sequence, acknowledgedSequence);
+    }
+
+    /** Returns the lowest sequence that may be retried after the append of {@code sequence}. */
+    public static long advanceFirstRetryableSequence(long previous, long sequence, long acknowledgedSequence) {
+        int retryableCount = Math.clamp(sequence - acknowledgedSequence, 1, Limits.MAX_UNACKNOWLEDGED_APPENDS);
+        return Math.max(previous, sequence - retryableCount + 1);
     }
 
     /** Applies one of this writer's committed operations. */
     void replay(LogOperation.WriterOperation operation) {
         switch (operation) {
-            case LogOperation.AppendData append -> applyAppend(append);
+            case LogOperation.AppendData append ->
+                applyAppend(append.generation(), append.sequence(), append.acknowledgedSequence());
             case LogOperation.OpenWriter open -> applyOpen(open);
             case LogOperation.RemoveWriter _ -> applyRemoval();
         }

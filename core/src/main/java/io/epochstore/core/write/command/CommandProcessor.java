@@ -108,6 +108,9 @@ public final class CommandProcessor {
             }
         }
         applyLoadedCommands();
+        if (!queue.isEmpty()) {
+            command.detachPayloads(context.allocator());
+        }
     }
 
     /** Makes all possible progress. Call it after each commit and each published checkpoint. */

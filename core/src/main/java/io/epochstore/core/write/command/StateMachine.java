@@ -1,6 +1,7 @@
 package io.epochstore.core.write.command;
 
 import io.epochstore.core.api.Append;
+import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.NameScope;
@@ -156,45 +157,42 @@ final class StateMachine {
      * fenced process cannot mistake its successor's append for its own. Deduplication precedes the other checks, so that
      * a retry succeeds.
      */
-    long append(Append append, @Nullable SegmentState segmentRow, @Nullable WriterState writerRow, NameScope scope) {
-        SegmentState segment = Rejections.requireSegment(append.writer().segmentId(), segmentRow);
+    long append(AppendColumns appends, int index, int payloadPosition, NameScope scope, long commandSerial) {
+        SegmentState segment = requireSegment(appends.getSegmentId(index), commandSerial);
         segment.checkAccess(scope);
-        checkAcknowledgedSequence(append, writerRow);
-        WriterState writer =
-                AppendRejections.requireGeneration(append.writer(), append.generation(), append.sequence(), writerRow);
-        if (append.sequence() < writer.getFirstRetryableSequence()) {
-            throw AppendRejections.newTooOld(append.writer(), append.sequence());
+        WriterKey key = appends.getWriterKey(index);
+        WriterState writerRow = rows.pinWriter(key, commandSerial).getValue();
+        long sequence = appends.getSequence(index);
+        checkAcknowledgedSequence(appends, index, writerRow);
+        WriterState writer = AppendRejections.requireGeneration(key, appends.getGeneration(index), sequence, writerRow);
+        if (sequence < writer.getFirstRetryableSequence()) {
+            throw AppendRejections.newTooOld(key, sequence);
         }
-        if (append.sequence() <= writer.getLastSequence()) {
+        if (sequence <= writer.getLastSequence()) {
             return DUPLICATE;
         }
-        if (append.sequence() != writer.getLastSequence() + 1) {
+        if (sequence != writer.getLastSequence() + 1) {
             throw newRejection(
-                    ErrorCode.SEQUENCE_GAP, append, "the last applied sequence is " + writer.getLastSequence(), 0);
+                    ErrorCode.SEQUENCE_GAP,
+                    appends,
+                    index,
+                    "the last applied sequence is " + writer.getLastSequence(),
+                    0);
         }
         long offset = segment.getLength();
         if (segment.isSealed()) {
-            throw newRejection(ErrorCode.SEGMENT_SEALED, append, "the segment is sealed at length " + offset, offset);
-        }
-        if (append.expectedOffset() != Append.ANY_OFFSET && append.expectedOffset() != offset) {
             throw newRejection(
-                    ErrorCode.OFFSET_MISMATCH,
-                    append,
-                    "expectedOffset is " + append.expectedOffset() + ", but the length is " + offset,
-                    offset);
+                    ErrorCode.SEGMENT_SEALED, appends, index, "the segment is sealed at length " + offset, offset);
         }
-        var operation = new LogOperation.AppendData(
-                append.writer().segmentId(),
-                append.writer().writerId(),
-                append.generation(),
-                append.sequence(),
-                append.acknowledgedSequence(),
-                offset,
-                append.payloadLength(),
-                append.crc32c());
-        segment.appendBytes(offset, operation.length());
-        writer.applyAppend(operation);
-        log.addAppend(operation, append.buffer(), append.payloadIndex());
+        long expectedOffset = appends.getExpectedOffset(index);
+        if (expectedOffset != Append.ANY_OFFSET && expectedOffset != offset) {
+            String reason = "expectedOffset is " + expectedOffset + ", but the length is " + offset;
+            throw newRejection(ErrorCode.OFFSET_MISMATCH, appends, index, reason, offset);
+        }
+
+        segment.appendBytes(offset, appends.getLength(index));
+        writer.applyAppend(appends.getGeneration(index), sequence, appends.getAcknowledgedSequence(index));
+        log.addAppend(appends, index, payloadPosition, offset);
         return offset;
     }
 
@@ -202,15 +200,16 @@ final class StateMachine {
      * A client's acknowledged sequence is the only evidence that the store has lost the last chunks of an unsealed log.
      * It proves nothing if the client's generation is fenced, or can have been removed.
      */
-    private void checkAcknowledgedSequence(Append append, @Nullable WriterState writer) {
+    private void checkAcknowledgedSequence(AppendColumns appends, int index, @Nullable WriterState writer) {
         long storedSequence = writer == null ? 0 : writer.getLastSequence();
         long minGeneration = writer == null ? nextSerial : writer.getGeneration();
-        if (append.acknowledgedSequence() > storedSequence && append.generation() >= minGeneration) {
+        long acknowledgedSequence = appends.getAcknowledgedSequence(index);
+        if (acknowledgedSequence > storedSequence && appends.getGeneration(index) >= minGeneration) {
             String reason =
                     "acknowledgedSequence is %d, but the last stored sequence is %d; the store may have lost a log chunk"
-                            .formatted(append.acknowledgedSequence(), storedSequence);
+                            .formatted(acknowledgedSequence, storedSequence);
             ContainerException rejection = newRejection(
-                    ErrorCode.DATA_CORRUPTED, append, reason, append.acknowledgedSequence() - storedSequence);
+                    ErrorCode.DATA_CORRUPTED, appends, index, reason, acknowledgedSequence - storedSequence);
             if (!lossLogged) {
                 lossLogged = true;
                 LOG.error("Container {}: {}", containerId, rejection.getMessage());
@@ -219,7 +218,9 @@ final class StateMachine {
         }
     }
 
-    private static ContainerException newRejection(ErrorCode code, Append append, String reason, long offset) {
-        return AppendRejections.newRejection(code, append.writer(), append.sequence(), reason, offset);
+    private static ContainerException newRejection(
+            ErrorCode code, AppendColumns appends, int index, String reason, long offset) {
+        return AppendRejections.newRejection(
+                code, appends.getWriterKey(index), appends.getSequence(index), reason, offset);
     }
 }

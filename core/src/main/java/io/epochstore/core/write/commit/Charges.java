@@ -39,11 +39,15 @@ public final class Charges {
         return CALL_BYTES + writerCount * OPENING_BYTES;
     }
 
+    /** Like {@link #computeForOperation}, for an append of {@code length} bytes. */
+    static int computeForAppend(int length) {
+        return OPERATION_BYTES + length;
+    }
+
     /** Returns the part of its request's charge that passes to the log chunk of {@code operation}. */
     static int computeForOperation(LogOperation operation) {
         return OPERATION_BYTES
                 + switch (operation) {
-                    case LogOperation.AppendData append -> append.length();
                     case LogOperation.CreateSegment create -> NAME_MULTIPLIER * Utf8.encodedLength(create.name());
                     case LogOperation.DeleteSegment delete -> NAME_MULTIPLIER * Utf8.encodedLength(delete.name());
                     default -> 0;

@@ -1,5 +1,6 @@
 package io.epochstore.core.write.commit;
 
+import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.format.layout.LogKey;
@@ -13,7 +14,6 @@ import io.epochstore.core.state.epoch.OwnershipConfirmer;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.state.segment.MemoryAccount;
-import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,6 +39,9 @@ public final class GroupCommit implements EpochLog.Source {
     /** A successor holds all headers at once, and owners whose checkpoints fail would each add a budget's worth. */
     private static final long MAX_HEADER_HEAP_BYTES = 128 << 20;
 
+    /** A chunk that is this long overdue may wait for a whole outage, so its requests release their shared buffers. */
+    private static final Duration STALL_DELAY = Duration.ofMillis(100);
+
     private final EpochContext context;
     private final CommitClock commitClock;
     private final CommitSettings settings;
@@ -51,6 +54,7 @@ public final class GroupCommit implements EpochLog.Source {
     private final Deque<Group> inFlight = new ArrayDeque<>();
     private final Set<PendingRequest<?>> unconfirmed = new LinkedHashSet<>();
     private final OneShotTimer timer;
+    private final OneShotTimer stallTimer;
     private LogBatch openBatch = new LogBatch();
     private Group open = new Group();
 
@@ -86,6 +90,7 @@ public final class GroupCommit implements EpochLog.Source {
         this.confirmer = confirmer;
         this.listener = listener;
         this.timer = new OneShotTimer(context.executor(), this::writeIfDue);
+        this.stallTimer = new OneShotTimer(context.executor(), this::detachOpenPayloads);
         this.pacer = new CommitPacer(
                 settings.policy(), activity, context.environment().clock());
         this.writer = new EpochLog(
@@ -132,17 +137,17 @@ public final class GroupCommit implements EpochLog.Source {
 
     public void addOperation(LogOperation operation) {
         openBatch.add(operation);
-        chargeOperation(operation);
+        chargeOperation(Charges.computeForOperation(operation));
     }
 
-    public void addAppend(LogOperation.AppendData append, ByteBuf payloads, int payloadIndex) {
-        openBatch.addAppend(append, payloads, payloadIndex);
-        open.payloadBytes += append.length();
-        chargeOperation(append);
+    /** See {@link LogBatch#addAppend(AppendColumns, int, int, long)}. */
+    public void addAppend(AppendColumns appends, int index, int payloadPosition, long offset) {
+        openBatch.addAppend(appends, index, payloadPosition, offset);
+        open.payloadBytes += appends.getLength(index);
+        chargeOperation(Charges.computeForAppend(appends.getLength(index)));
     }
 
-    private void chargeOperation(LogOperation operation) {
-        int bytes = Charges.computeForOperation(operation);
+    private void chargeOperation(int bytes) {
         open.requests.getLast().transferCharge(bytes);
         open.chargedBytes += bytes;
     }
@@ -203,6 +208,13 @@ public final class GroupCommit implements EpochLog.Source {
         if (!openBatch.isEmpty()) {
             writer.requestAppend();
         }
+        if (!openBatch.isEmpty()) {
+            stallTimer.startIfIdle(STALL_DELAY);
+        }
+    }
+
+    private void detachOpenPayloads() {
+        open.requests.forEach(request -> request.detachPayloads(context.allocator()));
     }
 
     @Override
@@ -241,6 +253,7 @@ public final class GroupCommit implements EpochLog.Source {
     }
 
     private Group takeOpenGroup() {
+        stallTimer.cancel();
         Group group = open;
         open = new Group();
         openBatch = new LogBatch();

@@ -7,6 +7,7 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.state.segment.MemoryAccount;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,9 @@ public abstract class PendingRequest<T> {
 
     /** Checks what needs no state, and returns an upper bound on the charge of the request's operations. */
     protected abstract long validate();
+
+    /** Stops sharing a buffer with other requests. Call it before a wait of unknown length. Idempotent. */
+    public void detachPayloads(ByteBufAllocator allocator) {}
 
     /** Returns borrowed request buffers. Idempotent. */
     protected void releasePayloads() {}

@@ -102,7 +102,8 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
         router.dispatchRequest(
                 containerId,
                 batch::appendTo,
-                outcomes -> {
+                results -> {
+                    List<Outcome<Long>> outcomes = results.toOutcomes();
                     router.getMetrics().recordAppendBatch(startNanos);
                     addReplies(requestIds, index -> toReply(containerId, outcomes.get(index)));
                 },

@@ -4,9 +4,9 @@ import static io.epochstore.protocol.Routing.getContainerOfSegment;
 
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.Append;
-import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.AppendColumns;
+import io.epochstore.core.api.AppendResults;
 import io.epochstore.core.api.SegmentStore;
-import io.epochstore.core.api.WriterKey;
 import io.epochstore.protocol.v1.AppendHeader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  */
 final class ContainerBatch {
     private final int containerId;
-    private final List<Append> appends = new ArrayList<>();
+    private final ByteBuf records = Unpooled.buffer();
     private final ImmutableLongArray.Builder requestIds = ImmutableLongArray.builder();
     private int payloadBytes;
     private ByteBuf payloads = Unpooled.EMPTY_BUFFER;
@@ -60,8 +60,9 @@ final class ContainerBatch {
         return requestIds.build();
     }
 
-    CompletableFuture<List<Outcome<Long>>> appendTo(SegmentStore container) {
-        return container.append(appends, payloads.retain()::release);
+    CompletableFuture<AppendResults> appendTo(SegmentStore container) {
+        return container.append(
+                new AppendColumns(records, 0, records.writerIndex() / AppendColumns.RECORD_BYTES, payloads, 0));
     }
 
     /** Also adds the runs' sizes to their {@code batches}. */
@@ -83,21 +84,20 @@ final class ContainerBatch {
     }
 
     private void readRun(Run run, ReceivedAppends request) {
-        int payloadIndex = payloads.writerIndex();
         request.readPayload(payloads, run.payloadBytes);
         for (AppendHeader header : run.headers) {
             requestIds.add(header.getRequestId());
-            appends.add(new Append(
-                    new WriterKey(header.getSegmentId(), header.getWriterIdHigh(), header.getWriterIdLow()),
+            AppendColumns.writeRecord(
+                    records,
+                    header.getSegmentId(),
+                    header.getWriterIdHigh(),
+                    header.getWriterIdLow(),
                     header.getGeneration(),
                     header.getSequence(),
                     header.getAcknowledgedSequence(),
                     toExpectedOffset(header),
-                    header.getCrc32C(),
-                    payloads,
-                    payloadIndex,
-                    header.getLength()));
-            payloadIndex += header.getLength();
+                    header.getLength(),
+                    header.getCrc32C());
         }
     }
 
