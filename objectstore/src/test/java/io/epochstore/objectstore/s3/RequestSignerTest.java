@@ -146,7 +146,7 @@ class RequestSignerTest {
 
     private static HttpHeaders parseHeaders(RequestHead head) {
         var headers = new DefaultHttpHeaders();
-        head.headerLines().lines().map(line -> line.split(":", 2)).forEach(parts -> headers.add(parts[0], parts[1]));
+        head.headerLines().lines().map(line -> line.split(": ", 2)).forEach(parts -> headers.add(parts[0], parts[1]));
         return headers;
     }
 }
