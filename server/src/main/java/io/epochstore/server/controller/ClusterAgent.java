@@ -149,9 +149,10 @@ public final class ClusterAgent implements AutoCloseable {
                 this::getHealth,
                 environment.clock().nanoTime());
         duplicateDetector.pollDuplicates(cluster).forEach(DecisionLogger::logDuplicate);
-        if (stateChanged || tickCount % HEARTBEAT_INTERVAL_TICKS == 0) {
+        if (stateChanged || isHeartbeatOutdated() || tickCount % HEARTBEAT_INTERVAL_TICKS == 0) {
             publishHeartbeat();
-        } else if (coordinator.getView().assignment().getController() != self) {
+        } else if (cluster.getController() != self && !Election.mayControl(getHealth(cluster.getController()))) {
+            // The delay of a claim is counted in ticks.
             evaluateCluster();
         }
     }
@@ -188,10 +189,15 @@ public final class ClusterAgent implements AutoCloseable {
                 .anyMatch(health -> health.hasStoreHealth(StoreHealth.SUSPECT, StoreHealth.UNREACHABLE));
     }
 
+    /** Returns whether a field has changed for which failovers wait. */
+    private boolean isHeartbeatOutdated() {
+        return ownHealth.heartbeat().getZookeeperUnreachable() != coordinator.isStale()
+                || !ownHealth.heartbeat().getLostPeersList().equals(detector.getLostPeers());
+    }
+
     private void evaluateCluster() {
-        if (ownHealth.heartbeat().getZookeeperUnreachable() != coordinator.isStale()
-                || !ownHealth.heartbeat().getLostPeersList().equals(detector.getLostPeers())) {
-            // Failovers wait for these fields. Publishing them evaluates the cluster again.
+        if (isHeartbeatOutdated()) {
+            // Publishing evaluates the cluster again.
             heartbeatTask.schedule();
             return;
         }
