@@ -167,7 +167,7 @@ class BackpressureTest {
             }
             cluster.await(container.checkpointNow());
 
-            assertThat(cluster.findKeys("/segment/")).hasSize(2);
+            assertThat(cluster.findKeys("/pack/")).hasSize(2);
             assertThat(cluster.readAll(container, writer).contentEquals(expected))
                     .isTrue();
         });

@@ -33,10 +33,10 @@ class LongRunTest {
                 new Scenario(AuditScale::runScenario, Map.of("chunkCount", "5000000", "attemptCount", "1"));
             case "late-orphan" -> new Scenario(OrphanDelay::runScenario, Map.of("chunkCount", "2000000"));
             case "retention-rescans" -> new Scenario(DailySegments::runScenario, Map.of());
-            case "small-chunks" -> new Scenario(ChunkSizes::runScenario, Map.of());
+            case "small-chunks" -> new Scenario(SmallChunks::runScenario, Map.of());
             case "pack-row-rewrites" ->
                 new Scenario(
-                        ChunkSizes::runScenario,
+                        PackRowRewrites::runScenario,
                         Map.of(
                                 "rankStride",
                                 "25.6",

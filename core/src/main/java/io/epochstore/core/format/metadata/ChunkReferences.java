@@ -2,64 +2,88 @@ package io.epochstore.core.format.metadata;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import io.epochstore.core.format.chunk.SegmentChunkFormat;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 
 /** Marks chunks in the same batch that removes their last reference, so that a crash can leak none. */
 public final class ChunkReferences {
     private ChunkReferences() {}
 
-    /** Returns the rows of the packs that hold {@code extents}, read in parallel. Blocks. */
-    public static List<PackRow> loadPacks(MetadataView rows, List<ExtentRow> extents) {
-        List<PackKey> keys = extents.stream()
-                .filter(ExtentRow::isPacked)
-                .map(extent -> (PackKey) extent.chunk())
-                .distinct()
-                .toList();
-        return rows.getPacks(keys).stream().flatMap(Optional::stream).toList();
+    /** A page of a pack, with those of the caller's extents that lie in its range. */
+    private record PageExtents(PackRow page, List<ExtentRow> extents) {}
+
+    /** Loads the table blocks that {@link #releaseExtents} needs into the cache. Blocks. */
+    public static void prefetchPacks(MetadataView rows, List<ExtentRow> extents) {
+        groupByPack(extents).forEach((key, packed) -> groupByPage(rows, key, packed));
     }
 
     /** Drops the references of {@code extents}, whose rows the caller has removed, and marks each chunk that has none left. */
     public static void releaseExtents(MetadataBatch rows, List<ExtentRow> extents, long timeMillis) {
-        Map<PackKey, List<ExtentRow>> extentsByPack = new LinkedHashMap<>();
         for (ExtentRow extent : extents) {
             if (!extent.isLost() && extent.chunk() instanceof SegmentChunkKey key) {
                 rows.addGarbage(key, SegmentChunkFormat.computeObjectSize(key, extent.length()), timeMillis);
-            } else if (extent.isPacked()) {
-                extentsByPack
-                        .computeIfAbsent((PackKey) extent.chunk(), _ -> new ArrayList<>())
-                        .add(extent);
             }
         }
-        for (PackRow pack : loadPacks(rows, extents)) {
-            List<ExtentRow> released = Objects.requireNonNull(extentsByPack.remove(pack.key()));
-            PackRow remainder = pack.withoutExtents(released);
-            checkState(
-                    remainder.liveExtents().size() == pack.liveExtents().size() - released.size(),
-                    "pack %s does not list all of %s",
-                    pack.key(),
-                    released);
-            if (remainder.liveExtents().isEmpty()) {
-                rows.deletePack(pack.key());
-                rows.addGarbage(pack.key(), pack.sizeBytes(), timeMillis);
-            } else {
-                rows.putPack(remainder);
-            }
-        }
-        checkState(extentsByPack.isEmpty(), "referenced packs %s have no row", extentsByPack.keySet());
+        groupByPack(extents).forEach((key, packed) -> releasePackedExtents(rows, key, packed, timeMillis));
         extents.stream()
                 .filter(ExtentRow::isInLog)
                 .map(extent -> (LogKey) extent.chunk())
                 .distinct()
                 .filter(key -> !rows.isReferenced(key))
                 .forEach(key -> rows.addGarbage(key, /* sizeBytes= */ 0, timeMillis));
+    }
+
+    private static void releasePackedExtents(
+            MetadataBatch rows, PackKey key, List<ExtentRow> extents, long timeMillis) {
+        PackRow emptiedPage = null;
+        int releasedCount = 0;
+        for (PageExtents released : groupByPage(rows, key, extents)) {
+            PackRow remainder = released.page.withoutExtents(released.extents);
+            releasedCount +=
+                    released.page.liveExtents().size() - remainder.liveExtents().size();
+            rows.replacePackPage(remainder);
+            if (remainder.liveExtents().isEmpty()) {
+                emptiedPage = remainder;
+            }
+        }
+        checkState(releasedCount == extents.size(), "pack %s does not list all of %s", key, extents);
+        if (emptiedPage != null && !rows.isReferenced(key)) {
+            rows.deletePack(key);
+            rows.addGarbage(key, emptiedPage.sizeBytes(), timeMillis);
+        }
+    }
+
+    private static Map<PackKey, List<ExtentRow>> groupByPack(List<ExtentRow> extents) {
+        Map<PackKey, List<ExtentRow>> groups = new LinkedHashMap<>();
+        for (ExtentRow extent : extents) {
+            if (extent.isPacked()) {
+                groups.computeIfAbsent((PackKey) extent.chunk(), _ -> new ArrayList<>())
+                        .add(extent);
+            }
+        }
+        groups.values().forEach(group -> group.sort(Comparator.comparingLong(ExtentRow::segmentId)));
+        return groups;
+    }
+
+    /** Reads each page once, given {@code extents} of the pack {@code key} in order of segment id. Omits those without a page. */
+    private static List<PageExtents> groupByPage(MetadataView rows, PackKey key, List<ExtentRow> extents) {
+        List<PageExtents> groups = new ArrayList<>();
+        for (ExtentRow extent : extents) {
+            if (!groups.isEmpty() && groups.getLast().page.coversSegment(extent.segmentId())) {
+                groups.getLast().extents.add(extent);
+            } else {
+                rows.findPackPage(key, extent.segmentId())
+                        .ifPresent(page -> groups.add(new PageExtents(page, Lists.newArrayList(extent))));
+            }
+        }
+        return groups;
     }
 }

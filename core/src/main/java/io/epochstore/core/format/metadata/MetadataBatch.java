@@ -137,17 +137,27 @@ public final class MetadataBatch extends MetadataView {
         putExtent(output);
     }
 
+    /** Adds a pack that has no row yet. */
     public void putPack(PackRow pack) {
-        Row row = RowCodec.encodePack(pack);
-        changes.put(row);
-        if (Arrays.compareUnsigned(row.getKey(), getPackHead()) < 0) {
+        pack.splitIntoPages().forEach(page -> changes.put(RowCodec.encodePack(page)));
+        if (Arrays.compareUnsigned(RowCodec.encodePackKey(pack.key()), getPackHead()) < 0) {
             putPackHead(pack.key());
         }
     }
 
+    /** Replaces the stored page with the range of {@code page}, or deletes it if {@code page} is empty. */
+    void replacePackPage(PackRow page) {
+        if (page.liveExtents().isEmpty()) {
+            changes.delete(RowCodec.encodePackPageKey(page));
+        } else {
+            changes.put(RowCodec.encodePack(page));
+        }
+    }
+
+    /** Removes a pack that has at most a row for all segments, and moves the head past its tombstones. */
     void deletePack(PackKey key) {
         changes.delete(RowCodec.encodePackKey(key));
-        putPackHead(scanPacks().findFirst().map(PackRow::key).orElse(key));
+        putPackHead(scanPackPages().findFirst().map(PackRow::key).orElse(key));
     }
 
     private void putPackHead(PackKey key) {

@@ -2,7 +2,11 @@ package io.epochstore.core.format.metadata;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -13,6 +17,7 @@ import io.epochstore.core.format.table.KeyBound;
 import io.epochstore.core.format.table.Row;
 import io.epochstore.core.format.table.TableView;
 import io.epochstore.core.format.table.WriteBatch;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -21,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the typed rows of one version of the tables. Immutable and thread-safe, unless it is a {@link MetadataBatch}.
@@ -231,17 +237,64 @@ public sealed class MetadataView permits MetadataBatch {
                 .findFirst();
     }
 
+    /** Returns whether an extent references {@code key}. */
+    public boolean isReferenced(PackKey key) {
+        return scanPackPages(key).findFirst().isPresent();
+    }
+
+    /** Returns the pack with the live extents of all its pages. */
     public Optional<PackRow> getPack(PackKey key) {
-        return rows.get(RowCodec.encodePackKey(key)).map(codec::decodePack);
+        return joinPackPages(scanPackPages(key)).findFirst();
     }
 
     public List<Optional<PackRow>> getPacks(List<PackKey> keys) {
-        return getAll(keys, RowCodec::encodePackKey, codec::decodePack);
+        return keys.stream().map(this::getPack).toList();
+    }
+
+    /** Returns the page of the pack {@code key} that lists the live extents of {@code segmentId}. */
+    public Optional<PackRow> findPackPage(PackKey key, long segmentId) {
+        return rows.scan(
+                        Table.PACKS.encodeKey(key.epoch(), key.offset(), segmentId),
+                        Table.PACKS.getEnd(key.epoch(), key.offset()))
+                .findFirst()
+                .or(() -> rows.get(RowCodec.encodePackKey(key)))
+                .map(codec::decodePack)
+                .filter(page -> page.key().equals(key) && page.coversSegment(segmentId));
     }
 
     /** Scans all packs by epoch and offset, which is from the oldest to the newest. */
     public Stream<PackRow> scanPacks() {
+        return joinPackPages(scanPackPages());
+    }
+
+    Stream<PackRow> scanPackPages() {
         return rows.scan(getPackHead(), Table.PACKS.getEnd()).map(codec::decodePack);
+    }
+
+    private Stream<PackRow> scanPackPages(PackKey key) {
+        return rows.scan(
+                        Table.PACKS.encodeKey(key.epoch(), key.offset()), Table.PACKS.getEnd(key.epoch(), key.offset()))
+                .map(codec::decodePack)
+                .filter(page -> page.key().equals(key));
+    }
+
+    private static Stream<PackRow> joinPackPages(Stream<PackRow> pages) {
+        PeekingIterator<PackRow> remaining = Iterators.peekingIterator(pages.iterator());
+        return Streams.stream(new AbstractIterator<PackRow>() {
+            @Override
+            protected @Nullable PackRow computeNext() {
+                List<PackRow> packPages = new ArrayList<>();
+                while (remaining.hasNext()
+                        && (packPages.isEmpty()
+                                || remaining
+                                        .peek()
+                                        .key()
+                                        .equals(packPages.getFirst().key()))) {
+                    packPages.add(remaining.next());
+                }
+                return packPages.isEmpty() ? endOfData() : PackRow.joinPages(packPages);
+            }
+        });
     }
 
     /** Returns the row key at which a scan of packs starts, so that it skips the tombstones of older packs. */

@@ -1,7 +1,9 @@
 package io.epochstore.core.format.metadata;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.BinaryReader;
@@ -21,6 +23,7 @@ import java.util.function.Function;
 /** Converts between typed rows and the byte-array rows of one container. Thread-safe. */
 public final class RowCodec {
     private static final int WRITER_FINGERPRINTS_TAG = 1;
+    private static final int PACK_PAGE_KEY_BYTES = 1 + 4 * Long.BYTES;
 
     /** The index of a state is its stored code. */
     private static final List<SegmentRow.State> STATES =
@@ -59,15 +62,30 @@ public final class RowCodec {
         return decodeValue(new Row(key, new byte[0]), _ -> Table.decodeField(key, fieldIndex));
     }
 
+    /** Returns the key of the row that covers all segments of a pack. */
     static byte[] encodePackKey(PackKey key) {
-        return key.bucket() == ChunkKey.HASHED
-                ? Table.PACKS.encodeKey(key.epoch(), key.offset())
-                : Table.PACKS.encodeKey(key.epoch(), key.offset(), key.bucket());
+        return appendBucket(Table.PACKS.encodeKey(key.epoch(), key.offset()), key);
     }
 
-    public PackKey decodePackKey(byte[] key) {
+    /** The end of a page's range comes first, so that a forward seek finds the page of a segment. */
+    static byte[] encodePackPageKey(PackRow page) {
+        PackKey key = page.key();
+        return page.coversAllSegments()
+                ? encodePackKey(key)
+                : appendBucket(
+                        Table.PACKS.encodeKey(key.epoch(), key.offset(), page.lastSegmentId(), page.firstSegmentId()),
+                        key);
+    }
+
+    private static byte[] appendBucket(byte[] rowKey, PackKey key) {
+        return key.bucket() == ChunkKey.HASHED ? rowKey : Bytes.concat(rowKey, Longs.toByteArray(key.bucket()));
+    }
+
+    /** The bucket is the only field that is not one of a pair. */
+    private PackKey decodePackKey(byte[] key) {
         var pack = new PackKey(containerId, Table.decodeField(key, 0), Table.decodeField(key, 1));
-        return key.length > 1 + 2 * Long.BYTES ? pack.inBucket(Ints.checkedCast(Table.decodeField(key, 2))) : pack;
+        int fieldCount = key.length / Long.BYTES;
+        return fieldCount % 2 == 0 ? pack : pack.inBucket(Ints.checkedCast(Table.decodeField(key, fieldCount - 1)));
     }
 
     static Row encodeNumber(byte[] key, long value) {
@@ -224,18 +242,28 @@ public final class RowCodec {
                         (extent, writer) -> writer.writeVarLong(extent.segmentId())
                                 .writeVarLong(extent.startOffset())
                                 .writeVarInt(extent.length()));
-        return new Row(encodePackKey(pack.key()), value.toByteArray());
+        return new Row(encodePackPageKey(pack), value.toByteArray());
     }
 
+    /** Decodes one page of a pack. A tombstone is a page without extents. */
     public PackRow decodePack(Row row) {
+        byte[] key = row.getKey();
+        boolean hasRange = key.length >= PACK_PAGE_KEY_BYTES;
+        long firstSegmentId = hasRange ? decodeKeyField(key, 3) : 0;
+        long lastSegmentId = hasRange ? decodeKeyField(key, 2) : Long.MAX_VALUE;
+        if (row.isTombstone()) {
+            return new PackRow(decodePackKey(key), 0, 0, List.of(), firstSegmentId, lastSegmentId);
+        }
         return decodeValue(
                 row,
                 value -> new PackRow(
-                        decodePackKey(row.getKey()),
+                        decodePackKey(key),
                         value.readVarInt(),
                         value.readVarLong(),
                         value.readList(reader -> new PackRow.LiveExtent(
-                                reader.readVarLong(), reader.readVarLong(), reader.readVarInt()))));
+                                reader.readVarLong(), reader.readVarLong(), reader.readVarInt())),
+                        firstSegmentId,
+                        lastSegmentId));
     }
 
     static Row encodeGarbage(GarbageRow garbage) {

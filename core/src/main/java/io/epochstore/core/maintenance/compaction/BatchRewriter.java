@@ -114,7 +114,10 @@ final class BatchRewriter {
                     outputs,
                     output -> uploadOutput(output, buffers));
             // Fills the block cache, because a table read in the publishing transaction would delay checkpoints.
-            context.host().readDurable(version -> ChunkReferences.loadPacks(version.metadata(), listInputs(jobs)));
+            context.host().readDurable(version -> {
+                ChunkReferences.prefetchPacks(version.metadata(), listInputs(jobs));
+                return true;
+            });
         } catch (ObjectStoreException | CorruptObjectException failure) {
             commitImmediately(transaction -> keys.forEach(transaction::abandonIntent));
             throw failure;

@@ -23,8 +23,8 @@ record CompactionPlanner(MetadataView rows, DamageRegistry damage, CompactionSet
     }
 
     List<CompactionJob> planJobs(PackedSegment packed, Mode mode) {
-        return rows.getSegment(packed.segmentId())
-                .filter(segment -> !segment.isDeleted() && segment.startOffset() < packed.endOffset())
+        return rows.getSegment(packed.getSegmentId())
+                .filter(segment -> !segment.isDeleted() && segment.startOffset() < packed.getEndOffset())
                 .map(segment -> planJobs(segment, packed, mode))
                 .orElse(List.of());
     }
@@ -32,20 +32,20 @@ record CompactionPlanner(MetadataView rows, DamageRegistry damage, CompactionSet
     private List<CompactionJob> planJobs(SegmentRow segment, PackedSegment packed, Mode mode) {
         // Retention may be paused, so the prospect of truncation keeps a pack for a limited time only.
         boolean skipsExpiring = mode == Mode.DUE
-                && packed.ageMillis()
+                && packed.getAgeMillis()
                         < settings.maxPackAge()
                                 .plus(settings.retentionHorizon())
                                 .toMillis();
         long minOffset = skipsExpiring ? predictStartOffset(segment, packed) : segment.startOffset();
-        if (minOffset >= packed.endOffset()) {
+        if (minOffset >= packed.getEndOffset()) {
             return List.of();
         }
         List<ExtentRow> extents = rows.scanExtents(segment.segmentId(), findScanOffset(packed, minOffset))
-                .takeWhile(extent -> extent.startOffset() < packed.endOffset())
+                .takeWhile(extent -> extent.startOffset() < packed.getEndOffset())
                 .limit(MAX_SCANNED_EXTENTS)
                 .toList();
         boolean includesPartialRun =
-                extents.size() < MAX_SCANNED_EXTENTS && (mode == Mode.ALL || packed.needsPartialChunk(settings));
+                extents.size() < MAX_SCANNED_EXTENTS && (mode == Mode.ALL || packed.needsPartialChunk());
         List<CompactionJob> jobs = new ArrayList<>();
         int firstIndex = 0;
         for (int index = 0; index < extents.size(); index++) {
@@ -79,15 +79,15 @@ record CompactionPlanner(MetadataView rows, DamageRegistry damage, CompactionSet
 
     /** Returns an offset before the small chunks that a job can absorb. Their size and age are bounded, unlike the history. */
     private long findScanOffset(PackedSegment packed, long minOffset) {
-        if (packed.startOffset() <= minOffset) {
+        if (packed.getStartOffset() <= minOffset) {
             return minOffset;
         }
         long minTimeMillis =
-                timeMillis - packed.ageMillis() - settings.maxChunkTimeSpan().toMillis();
-        long offset = Math.max(minOffset, packed.startOffset() - 2L * settings.smallChunkBytes());
+                timeMillis - packed.getAgeMillis() - settings.maxChunkTimeSpan().toMillis();
+        long offset = Math.max(minOffset, packed.getStartOffset() - 2L * settings.smallChunkBytes());
         return Math.min(
-                packed.startOffset(),
-                rows.findOffsetByTime(packed.segmentId(), offset, Math.max(0, minTimeMillis))
+                packed.getStartOffset(),
+                rows.findOffsetByTime(packed.getSegmentId(), offset, Math.max(0, minTimeMillis))
                         .orElse(Long.MAX_VALUE));
     }
 

@@ -69,11 +69,12 @@ public final class Compactor {
             rewriteLogExtents(Mode.ALL);
             List<PackedSegment> segments = scanPacks(Mode.ALL);
             // Fixed end offsets keep concurrent appends from prolonging the loop.
-            Map<Long, Long> endOffsets =
-                    segments.stream().collect(Collectors.toMap(PackedSegment::segmentId, PackedSegment::endOffset));
+            Map<Long, Long> endOffsets = segments.stream()
+                    .collect(Collectors.toMap(PackedSegment::getSegmentId, PackedSegment::getEndOffset));
             while (runRound(segments, Mode.ALL)) {
                 segments = scanPacks(Mode.ALL).stream()
-                        .filter(segment -> segment.startOffset() < endOffsets.getOrDefault(segment.segmentId(), 0L))
+                        .filter(segment ->
+                                segment.getStartOffset() < endOffsets.getOrDefault(segment.getSegmentId(), 0L))
                         .toList();
             }
         });
@@ -87,10 +88,10 @@ public final class Compactor {
         rewriteLogExtents(Mode.DUE);
         // The oldest are chosen, then ordered by id as in a pack, so that the GETs of one batch coalesce.
         List<PackedSegment> segments = scanPacks(Mode.DUE).stream()
-                .filter(segment -> segment.needsCompaction(settings))
-                .sorted(Comparator.comparingLong(PackedSegment::ageMillis).reversed())
+                .filter(segment -> segment.needsCompaction())
+                .sorted(Comparator.comparingLong(PackedSegment::getAgeMillis).reversed())
                 .limit(MAX_ROUND_SEGMENTS)
-                .sorted(Comparator.comparingLong(PackedSegment::segmentId))
+                .sorted(Comparator.comparingLong(PackedSegment::getSegmentId))
                 .toList();
         boolean plannedJobs = runRound(segments, Mode.DUE);
         return plannedJobs && segments.size() == MAX_ROUND_SEGMENTS ? Duration.ZERO : settings.interval();
@@ -112,7 +113,7 @@ public final class Compactor {
     private boolean runRound(List<PackedSegment> segments, Mode mode) {
         AtomicReference<@Nullable CorruptObjectException> corruption = new AtomicReference<>();
         List<List<PackedSegment>> groups =
-                partitionIntoBatches(segments, PackedSegment::packedBytes, PackedSegment::extentCount);
+                partitionIntoBatches(segments, PackedSegment::getPackedBytes, PackedSegment::getExtentCount);
         List<Boolean> results =
                 Parallel.map(context.getScheduler(), "compaction-batch", MAX_CONCURRENT_BATCHES, groups, group -> {
                     List<CompactionJob> jobs = planJobs(group, mode);

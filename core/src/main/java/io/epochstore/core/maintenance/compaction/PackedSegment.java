@@ -1,46 +1,88 @@
 package io.epochstore.core.maintenance.compaction;
 
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.metadata.PackRow;
 import java.time.Duration;
 
-/**
- * A summary of the packed extents of one segment.
- *
- * @param startOffset the start of the first packed extent
- * @param endOffset the end of the last packed extent; segment chunks may lie between the two
- * @param ageMillis the age of the oldest pack that holds one
- * @param inSparsePack whether one is in a mostly dead pack of at least {@link CompactionSettings#minSparsePackAge()}
- */
-record PackedSegment(
-        long segmentId,
-        long startOffset,
-        long endOffset,
-        long packedBytes,
-        int extentCount,
-        long ageMillis,
-        boolean inSparsePack) {
+/** A summary of the packed extents of one segment. Only the scan that creates it changes it. */
+final class PackedSegment {
     private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
-    PackedSegment mergeWith(PackedSegment other) {
-        return new PackedSegment(
-                segmentId,
-                Math.min(startOffset, other.startOffset),
-                Math.max(endOffset, other.endOffset),
-                packedBytes + other.packedBytes,
-                extentCount + other.extentCount,
-                Math.max(ageMillis, other.ageMillis),
-                inSparsePack || other.inSparsePack);
+    private final long segmentId;
+    private final CompactionSettings settings;
+    private long startOffset = Long.MAX_VALUE;
+    private long endOffset;
+    private long packedBytes;
+    private int extentCount;
+    private long ageMillis;
+    private boolean evictionRequired;
+
+    PackedSegment(long segmentId, CompactionSettings settings) {
+        this.segmentId = segmentId;
+        this.settings = settings;
     }
 
-    boolean needsCompaction(CompactionSettings settings) {
-        return packedBytes >= settings.targetChunkBytes()
-                || extentCount >= CompactionJob.MAX_INPUTS
-                || needsPartialChunk(settings);
+    /** Adds the next extent, whose pack is {@code packAgeMillis} old. */
+    void addExtent(PackRow.LiveExtent extent, long packAgeMillis) {
+        startOffset = Math.min(startOffset, extent.startOffset());
+        endOffset = Math.max(endOffset, extent.getEndOffset());
+        packedBytes += extent.length();
+        extentCount++;
+        ageMillis = Math.max(ageMillis, packAgeMillis);
+    }
+
+    /** Makes the extents leave their packs although they fill no chunk. */
+    void requireEviction() {
+        evictionRequired = true;
+    }
+
+    long getSegmentId() {
+        return segmentId;
+    }
+
+    /** Returns the start of the first packed extent. */
+    long getStartOffset() {
+        return startOffset;
+    }
+
+    /** Returns the end of the last packed extent. Segment chunks may lie between the first and the last. */
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    long getPackedBytes() {
+        return packedBytes;
+    }
+
+    int getExtentCount() {
+        return extentCount;
+    }
+
+    /** Returns the age of the oldest pack that holds an extent. */
+    long getAgeMillis() {
+        return ageMillis;
+    }
+
+    boolean needsCompaction() {
+        return fillsChunk() || needsPartialChunk();
     }
 
     /** Returns whether the packed extents are compacted even if they do not fill a chunk. */
-    boolean needsPartialChunk(CompactionSettings settings) {
-        return needsEviction(settings) || isFirstChunkDue(settings);
+    boolean needsPartialChunk() {
+        return evictionRequired || ageMillis >= settings.maxPackAge().toMillis() || isFirstChunkDue();
+    }
+
+    boolean fillsChunkInTime() {
+        return estimateGrowthBytes(settings.maxPackAge()) >= settings.targetChunkBytes();
+    }
+
+    /** Returns the bytes that the segment gains in {@code duration}, at its mean rate since its oldest pack. */
+    long estimateGrowthBytes(Duration duration) {
+        return (long) ((double) packedBytes * duration.toMillis() / Math.max(1, ageMillis));
+    }
+
+    private boolean fillsChunk() {
+        return packedBytes >= settings.targetChunkBytes() || extentCount >= CompactionJob.MAX_INPUTS;
     }
 
     /**
@@ -48,7 +90,7 @@ record PackedSegment(
      * rewritten in one burst. A size for the first chunk that depends on the segment staggers all later chunks too.
      * Fast segments are exempt, since their backlog is small.
      */
-    private boolean isFirstChunkDue(CompactionSettings settings) {
+    private boolean isFirstChunkDue() {
         // Multiples of the golden ratio spread consecutive serials evenly over the unit interval.
         long serial = segmentId / Format.MAX_CONTAINERS;
         double phase = (serial * GOLDEN_RATIO) % 1;
@@ -56,21 +98,5 @@ record PackedSegment(
         return startOffset < minBytes
                 && endOffset >= minBytes + phase * (settings.targetChunkBytes() - minBytes)
                 && ageMillis >= settings.minSparsePackAge().toMillis();
-    }
-
-    /**
-     * Returns whether the segment keeps an old or mostly dead pack alive.
-     *
-     * <p>A sparse pack does not evict a segment that will fill a chunk in time anyway. Every pack becomes sparse as its
-     * segments fill theirs, and each eviction makes younger packs sparser, so no chunk would reach its target size.
-     */
-    private boolean needsEviction(CompactionSettings settings) {
-        return ageMillis >= settings.maxPackAge().toMillis()
-                || (inSparsePack && estimateGrowthBytes(settings.maxPackAge()) < settings.targetChunkBytes());
-    }
-
-    /** Returns the bytes that the segment gains in {@code duration}, at its mean rate since its oldest pack. */
-    long estimateGrowthBytes(Duration duration) {
-        return (long) ((double) packedBytes * duration.toMillis() / Math.max(1, ageMillis));
     }
 }

@@ -128,7 +128,7 @@ final class ExtentCheck {
     private static boolean isUnlisted(MetadataView metadata, ExtentRow extent) {
         return extent.isPacked()
                 && extent.chunk() instanceof PackKey key
-                && metadata.getPack(key)
+                && metadata.findPackPage(key, extent.segmentId())
                         .filter(pack -> pack.liveExtents().contains(PackRow.LiveExtent.of(extent)))
                         .isEmpty();
     }

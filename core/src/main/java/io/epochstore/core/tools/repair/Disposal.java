@@ -61,15 +61,19 @@ final class Disposal {
 
     /** Like {@link #isDead(ChunkKey)}, for an extent that no exact row references. */
     boolean isDead(ChunkExtent extent) {
-        PackRow pack = extent.chunk() instanceof PackKey key ? rows.getPacks().get(key) : null;
+        var entry = new PackRow.LiveExtent(extent.segmentId(), extent.startOffset(), extent.length());
         return isDead(extent.chunk())
                 || (tables.isOrdered()
                         && tables.findLossCause(Table.EXTENTS.encodeKey(extent.segmentId(), extent.getEndOffset()))
                                 .isEmpty())
-                || (pack != null
-                        && !pack.liveExtents()
-                                .contains(new PackRow.LiveExtent(
-                                        extent.segmentId(), extent.startOffset(), extent.length())));
+                || (extent.chunk() instanceof PackKey key
+                        && streamPages(key)
+                                .anyMatch(page -> page.coversSegment(extent.segmentId())
+                                        && !page.liveExtents().contains(entry)));
+    }
+
+    private Stream<PackRow> streamPages(PackKey key) {
+        return rows.getPackPages().getOrDefault(key, List.of()).stream();
     }
 
     boolean isQuarantined(ChunkKey key) {
@@ -119,12 +123,15 @@ final class Disposal {
     List<QuarantineRow> writeRows(MetadataBatch output) {
         long timeMillis = context.getTimeMillis();
         liveExtentsByPack.forEach((key, extents) -> {
-            PackRow stored = rows.getPacks()
-                    .getOrDefault(key, new PackRow(key, (int) inventory.getSizeBytes(key), timeMillis, extents));
+            PackRow stored = streamPages(key)
+                    .filter(page -> page.getLiveBytes() > 0)
+                    .findFirst()
+                    .orElseGet(() -> new PackRow(key, (int) inventory.getSizeBytes(key), timeMillis, extents));
             output.putPack(new PackRow(key, stored.sizeBytes(), stored.createTimeMillis(), extents));
         });
         Stream.concat(
-                        rows.getPacks().values().stream()
+                        rows.getPackPages().values().stream()
+                                .flatMap(List::stream)
                                 .filter(pack -> pack.getLiveBytes() > 0)
                                 .map(PackRow::key),
                         inventory.streamKeys(PackKey.class))

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 
 /** The surviving rows of all tables except the extents, which do not fit in memory. Not thread-safe. */
 final class SurvivingRows {
@@ -34,7 +33,7 @@ final class SurvivingRows {
     private final Map<String, Optional<Long>> exactNames = new HashMap<>();
 
     private final Map<Long, String> namesById = new TreeMap<>();
-    private final Map<PackKey, PackRow> packs = new LinkedHashMap<>();
+    private final Map<PackKey, List<PackRow>> packPages = new LinkedHashMap<>();
     private final Map<ChunkKey, GarbageRow> garbage = new LinkedHashMap<>();
     private final List<QuarantineRow> quarantine = new ArrayList<>();
     private long nextSerial = 1;
@@ -61,9 +60,9 @@ final class SurvivingRows {
         return lastCommitTimeMillis;
     }
 
-    /** Returns the packs. An extent that the row of its pack does not list is dead, however old that row is. */
-    Map<PackKey, PackRow> getPacks() {
-        return packs;
+    /** Returns the surviving pages of each pack. An extent that its page does not list is dead, however old that page is. */
+    Map<PackKey, List<PackRow>> getPackPages() {
+        return packPages;
     }
 
     Map<ChunkKey, GarbageRow> getGarbage() {
@@ -82,7 +81,7 @@ final class SurvivingRows {
             case SEGMENTS -> addSegment(entry);
             case SEGMENT_PROGRESS -> addProgress(entry);
             case WRITERS -> entry.streamValues().map(codec::decodeWriter).forEach(writers::mergeRow);
-            case PACKS -> entry.streamPublished().forEach(this::addPack);
+            case PACKS -> addPackPage(entry);
             case GARBAGE ->
                 entry.streamPublished()
                         .filter(row -> !row.isTombstone())
@@ -135,11 +134,13 @@ final class SurvivingRows {
         });
     }
 
-    private void addPack(Row row) {
-        PackRow pack = row.isTombstone()
-                ? new PackRow(codec.decodePackKey(row.getKey()), 0, 0, List.of())
-                : codec.decodePack(row);
-        packs.merge(pack.key(), pack, BinaryOperator.minBy(Comparator.comparingLong(PackRow::getLiveBytes)));
+    private void addPackPage(TableSalvage.Entry entry) {
+        entry.streamPublished()
+                .map(codec::decodePack)
+                .min(Comparator.comparingLong(PackRow::getLiveBytes))
+                .ifPresent(page -> packPages
+                        .computeIfAbsent(page.key(), _ -> new ArrayList<>())
+                        .add(page));
     }
 
     /** A name's row restores the name of a segment whose row is lost, and can prove a deletion whose row is lost. */

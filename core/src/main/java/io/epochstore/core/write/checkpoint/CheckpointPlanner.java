@@ -1,5 +1,7 @@
 package io.epochstore.core.write.checkpoint;
 
+import static io.epochstore.core.write.checkpoint.CheckpointSettings.MAX_CHUNK_BYTES;
+
 import com.google.common.collect.Lists;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -11,23 +13,22 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Assigns the payloads of a checkpoint to packs and segment chunks. Thread-safe. */
-record CheckpointPlanner(EpochContext context, VersionSet versions, int segmentChunkBytes) {
+record CheckpointPlanner(EpochContext context, VersionSet versions, DirectChunkPolicy directChunks) {
     /**
-     * The size of a chunk for each millisecond in which the checkpoint's log was written. A PUT carries about 90 MB/s, so
+     * The size of a pack for each millisecond in which the checkpoint's log was written. A PUT carries about 90 MB/s, so
      * the parallel uploads hold the log in memory for a ninth of that time.
      */
-    private static final long CHUNK_BYTES_PER_LOG_MILLI = 10_000;
+    private static final long PACK_BYTES_PER_LOG_MILLI = 10_000;
 
     /** Below this size, a PUT's fixed latency exceeds its transfer time. */
-    private static final int MIN_TARGET_CHUNK_BYTES = 6 << 20;
-
-    private static final int MAX_TARGET_CHUNK_BYTES = 64_000_000;
+    private static final int MIN_TARGET_PACK_BYTES = 6 << 20;
 
     /**
      * Segments share a pack only if their age limits lie between the same two bounds. A pack of short-lived bytes then
@@ -41,16 +42,13 @@ record CheckpointPlanner(EpochContext context, VersionSet versions, int segmentC
     /** Allocates the chunks for the consecutive chunks {@code log}. Blocks on table reads. */
     List<PlannedChunk> planChunks(List<LogHeader> log, LogContents contents) {
         long logMillis = log.getLast().commitTimeMillis() - log.getFirst().commitTimeMillis();
-        int targetBytes =
-                Math.clamp(logMillis * CHUNK_BYTES_PER_LOG_MILLI, MIN_TARGET_CHUNK_BYTES, MAX_TARGET_CHUNK_BYTES);
+        int targetBytes = Math.clamp(logMillis * PACK_BYTES_PER_LOG_MILLI, MIN_TARGET_PACK_BYTES, MAX_CHUNK_BYTES);
         List<PlannedChunk> plan = new ArrayList<>();
-        List<SegmentRun> packed = new ArrayList<>();
-        for (SegmentRun run : SegmentRun.groupBySegment(log, contents::getIntactSections)) {
-            if (run.getLength() < segmentChunkBytes) {
-                packed.add(run);
-                continue;
-            }
-            for (SegmentRun part : run.splitEvenly(Math.ceilDiv(run.getLength(), targetBytes))) {
+        List<SegmentRun> packed = SegmentRun.groupBySegment(log, contents::getIntactSections);
+        List<SegmentRun> direct = directChunks.selectDirectRuns(packed);
+        packed.removeAll(new HashSet<>(direct));
+        for (SegmentRun run : direct) {
+            for (SegmentRun part : run.splitEvenly(MAX_CHUNK_BYTES)) {
                 plan.add(new PlannedChunk(versions.allocateSegmentChunkKey(part.getStart()), List.of(part)));
             }
         }
@@ -59,16 +57,20 @@ record CheckpointPlanner(EpochContext context, VersionSet versions, int segmentC
     }
 
     private void planPacks(List<SegmentRun> runs, int targetBytes, List<PlannedChunk> plan) {
-        int firstIndex = 0;
+        List<SegmentRun> packRuns = new ArrayList<>();
         int sizeBytes = 0;
-        for (int endIndex = 1; endIndex <= runs.size(); endIndex++) {
-            sizeBytes += runs.get(endIndex - 1).getLength();
-            if (sizeBytes >= targetBytes || endIndex == runs.size()) {
-                plan.add(new PlannedChunk(versions.allocatePackKey(), runs.subList(firstIndex, endIndex)));
-                firstIndex = endIndex;
-                sizeBytes = 0;
+        for (SegmentRun run : runs) {
+            for (SegmentRun part : run.splitEvenly(targetBytes)) {
+                if (sizeBytes > 0 && sizeBytes + part.getLength() > targetBytes) {
+                    plan.add(new PlannedChunk(versions.allocatePackKey(), packRuns));
+                    packRuns = new ArrayList<>();
+                    sizeBytes = 0;
+                }
+                packRuns.add(part);
+                sizeBytes += part.getLength();
             }
         }
+        plan.add(new PlannedChunk(versions.allocatePackKey(), packRuns));
     }
 
     private Collection<List<SegmentRun>> groupByLifetime(List<SegmentRun> runs, List<LogHeader> log) {

@@ -10,15 +10,19 @@ import java.time.Duration;
  * @param logBytes the log size that starts a checkpoint, and the most that one covers unless it is a single log chunk
  * @param logChunks the number of log chunks that starts a checkpoint
  * @param maxDelay the longest that a commit or a transaction waits for a checkpoint to start
- * @param segmentChunkBytes the size from which a segment's bytes get their own chunk and bypass the pack
+ * @param segmentChunkBytes the size from which a segment's bytes always bypass the packs, and the mean size of segment
+ *     chunks that smaller ones must preserve to do so
  * @param maxConcurrency the most checkpoints that are started and not yet published
  */
 public record CheckpointSettings(
         int logBytes, int logChunks, Duration maxDelay, int segmentChunkBytes, int maxConcurrency) {
+    /** The size of a full pack or segment chunk. */
+    public static final int MAX_CHUNK_BYTES = 64_000_000;
+
     private static final int LOG_BYTES_LIMIT = 128_000_000;
 
     public static final CheckpointSettings DEFAULT =
-            new CheckpointSettings(LOG_BYTES_LIMIT, 128, Duration.ofSeconds(15), 2_000_000, 8);
+            new CheckpointSettings(LOG_BYTES_LIMIT, 128, Duration.ofSeconds(15), 34_000_000, 8);
 
     public CheckpointSettings {
         checkArgument(

@@ -33,7 +33,7 @@ final class CheckpointUploader {
         this.context = context;
         this.versions = versions;
         this.recoveryBudget = recoveryBudget;
-        this.planner = new CheckpointPlanner(context, versions, segmentChunkBytes);
+        this.planner = new CheckpointPlanner(context, versions, new DirectChunkPolicy(segmentChunkBytes));
     }
 
     private record UploadedChunk(ChunkKey key, int sizeBytes, List<ExtentRow> extents) {}

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** Consecutive bytes of one segment, as the sections of log chunks that hold them. Immutable once it is returned. */
-final class SegmentRun {
+final class SegmentRun implements DirectChunkPolicy.Run {
     private final SegmentOffset start;
     private final List<SegmentOperations> sections = new ArrayList<>();
     private int length;
@@ -58,12 +58,19 @@ final class SegmentRun {
         return sections;
     }
 
-    int getLength() {
+    @Override
+    public long getSegmentId() {
+        return start.segmentId();
+    }
+
+    @Override
+    public int getLength() {
         return length;
     }
 
-    /** Divides the run between sections into at most {@code partCount} parts of similar length. */
-    List<SegmentRun> splitEvenly(int partCount) {
+    /** Divides the run between sections into parts of similar length, which exceed {@code targetBytes} by less than a section. */
+    List<SegmentRun> splitEvenly(int targetBytes) {
+        int partCount = Math.ceilDiv(length, targetBytes);
         if (partCount == 1) {
             return List.of(this);
         }
