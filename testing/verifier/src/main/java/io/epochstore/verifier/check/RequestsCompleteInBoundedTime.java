@@ -13,12 +13,6 @@ import java.util.function.Consumer;
  * downtime and a suspension of all nodes do not count, because no failover is promised then. All other faults count.
  */
 record RequestsCompleteInBoundedTime(Duration maxLatency) implements Guarantee {
-    /**
-     * A subscription lasts until it has caught up, however long its segment is, so it gets {@code maxLatency} for each such
-     * amount. Each of its stalls is a call of its own.
-     */
-    private static final long CATCH_UP_BYTES = 256_000_000;
-
     @Override
     public void checkHistory(RecordedHistory history, Consumer<String> violations) {
         List<Call> outages = history.findFaults(
@@ -31,7 +25,7 @@ record RequestsCompleteInBoundedTime(Duration maxLatency) implements Guarantee {
                                     - Math.max(call.startMicros(), outage.startMicros())))
                     .sum();
             Duration latency = getClientLatency(call).minusNanos(downtimeMicros * 1000);
-            if (latency.compareTo(computeLimit(call)) > 0) {
+            if (latency.compareTo(maxLatency) > 0) {
                 violations.accept("%s took %s ms while ZooKeeper was up".formatted(call, latency.toMillis()));
             }
         }
@@ -39,15 +33,6 @@ record RequestsCompleteInBoundedTime(Duration maxLatency) implements Guarantee {
                 .noneMatch(call -> call.request() instanceof Request.Append && call.hasSucceeded())) {
             violations.accept("no append was acknowledged");
         }
-    }
-
-    private Duration computeLimit(Call call) {
-        long deliveredBytes = call.request() instanceof Request.Tail && call.result() instanceof Result.Data data
-                ? data.computeEndOffset() - data.offset()
-                : 0;
-        return deliveredBytes <= CATCH_UP_BYTES
-                ? maxLatency
-                : maxLatency.multipliedBy(deliveredBytes).dividedBy(CATCH_UP_BYTES);
     }
 
     /** Returns zero for a fault or a raw call, which lasts as long as its node is paused. */

@@ -343,9 +343,7 @@ class CheckReportTest {
     @ParameterizedTest
     @CsvSource({
         "256000000, 31, 1, true",
-        "512000000, 61, 1, true",
-        "512000000, 60, 31, true",
-        "512000000, 60, 30, false"
+        "512000000, 31, 1, true", "512000000, 30, 31, true", "512000000, 30, 30, false"
     })
     void detectsSlowOrStalledSubscription(
             int deliveredBytes, long seconds, long stallSeconds, boolean expectedViolation) {
