@@ -231,6 +231,7 @@ public final class GroupCommit implements EpochLog.Source {
             listener.onClockSuspect();
             return null;
         }
+        confirmer.recordIssuedSlot(slot.offset());
         timer.cancel();
         pacer.recordWrite(open.payloadBytes);
         open.writeNanos = context.environment().clock().nanoTime();
@@ -270,6 +271,7 @@ public final class GroupCommit implements EpochLog.Source {
         committedOffset = writer.getCommittedOffset();
         commitPending = hasOpenChunk() || !inFlight.isEmpty();
         state.appendChunk(chunk);
+        confirmer.recordCommittedSlot(content.header().key().offset());
         account.release(requestBytes);
         group.requests.forEach(PendingRequest::onDurable);
         listener.onCommitted(chunk, latencyNanos);
