@@ -50,4 +50,7 @@ public interface Container extends SegmentStore {
      * with equal scopes are equal.
      */
     Container withScope(NameScope scope);
+
+    /** Returns a view whose reads count toward the fair share of {@code tenant}. See {@link MemoryBudget}. */
+    Container withTenant(String tenant);
 }

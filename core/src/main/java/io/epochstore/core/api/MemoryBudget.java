@@ -2,32 +2,82 @@ package io.epochstore.core.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An asynchronous first-in, first-out semaphore of bytes, limited both by its own capacity and by its {@link MemoryPool}.
- * Thread-safe. Futures complete on the releasing thread.
+ * An asynchronous semaphore of bytes, limited both by its own capacity and by its {@link MemoryPool}. Thread-safe. Futures
+ * complete on the releasing thread.
+ *
+ * <p>A <em>tenant</em> may hold a multiple of what is still free. One tenant can thus use most of the budget, several get
+ * equal shares, and they always leave room for a light one. Waiting tenants are served in ascending order of what they hold,
+ * and each one's requests in arrival order.
  *
  * <p>A budget without charges grants any request. A waiter therefore never depends on another budget for progress.
  */
 public final class MemoryBudget {
+    /** The node's own work, which may use the whole capacity. */
+    public static final String NO_TENANT = "";
+
+    /** A tenant with at most one part in this many of the capacity is light. */
+    private static final int LIGHT_TENANT_DIVISOR = 256;
+
+    /** Speculative charges leave one part in this many of the capacity free, and light tenants may overdraw as much. */
+    private static final int RESERVE_DIVISOR = 16;
+
+    /** Determines a tenant's share, so that its less urgent charges cannot exclude its more urgent ones. */
+    public enum Urgency {
+        /** Read-ahead. A sole tenant gets 3/4 of the capacity. */
+        SPECULATIVE(4),
+        /** A sole tenant gets 7/8. */
+        BULK(7),
+        /** A sole tenant gets 15/16. */
+        INTERACTIVE(15),
+        /** Charges whose refusal ends a call. A sole tenant gets 63/64, and a full pool does not stop a light one. */
+        CONTROL(63);
+
+        private final int freeMultiple;
+
+        Urgency(int freeMultiple) {
+            this.freeMultiple = freeMultiple;
+        }
+    }
+
+    /** Waits until {@code bytes} could be charged, and then charges {@code chargedBytes}. */
+    private record Waiter(String tenant, long bytes, long chargedBytes, CompletableFuture<Void> granted) {}
+
     private final MemoryPool pool;
-    private final long capacityBytes;
+    private final LongSupplier capacityBytes;
     private final MemoryPool.Priority priority;
-    /** Elements are removed only under the pool's monitor. */
-    private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
-    /** Guarded by the pool. */
+
+    @GuardedBy("pool")
+    private final Map<String, Long> heldBytesByTenant = new HashMap<>();
+
+    /** The least recently served tenant is first. No queue is empty. */
+    @GuardedBy("pool")
+    private final SequencedMap<String, Queue<Waiter>> waitersByTenant = new LinkedHashMap<>();
+
+    @GuardedBy("pool")
     private long usedBytes;
 
-    MemoryBudget(MemoryPool pool, long capacityBytes, MemoryPool.Priority priority) {
-        checkArgument(capacityBytes > 0, "capacityBytes %s is not positive", capacityBytes);
+    private volatile boolean hasWaiters;
+
+    MemoryBudget(MemoryPool pool, LongSupplier capacityBytes, MemoryPool.Priority priority) {
+
         this.pool = pool;
         this.capacityBytes = capacityBytes;
         this.priority = priority;
@@ -39,13 +89,18 @@ public final class MemoryBudget {
     }
 
     public long getCapacityBytes() {
-        return capacityBytes;
+        return capacityBytes.getAsLong();
     }
 
     public long getUsedBytes() {
         synchronized (pool) {
             return usedBytes;
         }
+    }
+
+    /** Returns whether a request waits, or did until recently. */
+    public boolean hasWaiters() {
+        return hasWaiters;
     }
 
     /** Returns the capacity, less what other users of the pool currently take from it. */
@@ -57,29 +112,43 @@ public final class MemoryBudget {
 
     /** Returns how much both the budget and its pool can still grant, which is negative if either is overdrawn. */
     public long getFreeBytes() {
-        return computeFreeBytes(0);
+        synchronized (pool) {
+            return computeFreeBytes(0);
+        }
     }
 
-    /**
-     * Returns a future that completes when {@code bytes} are charged. A request above the capacity is granted when
-     * nothing else is charged. A successful {@code cancel} of the future withdraws the request.
-     */
+    /** Returns a future that completes when {@code bytes} are charged. A successful {@code cancel} withdraws the request. */
+    public CompletableFuture<Void> acquire(String tenant, long bytes) {
+        return addWaiter(tenant, bytes, bytes);
+    }
+
     public CompletableFuture<Void> acquire(long bytes) {
-        checkArgument(bytes >= 0, "bytes %s is negative", bytes);
-        var waiter = new Waiter(bytes, new CompletableFuture<>());
-        waiters.add(waiter);
-        grantWaiters();
-        return waiter.granted();
+        return acquire(NO_TENANT, bytes);
     }
 
     /** Blocks the calling task until {@code bytes} are charged. If the task is cancelled, nothing stays charged. */
-    public void acquireBlocking(long bytes, Scheduler scheduler) {
-        CompletableFuture<Void> granted = acquire(bytes);
+    public void acquireBlocking(String tenant, long bytes, Scheduler scheduler) {
+        CompletableFuture<Void> granted = acquire(tenant, bytes);
         try {
             scheduler.awaitCompletion(granted);
         } catch (CancellationException cancellation) {
-            release(granted.cancel(false) ? 0 : bytes);
+            release(tenant, granted.cancel(false) ? 0 : bytes);
             throw cancellation;
+        }
+    }
+
+    public void acquireBlocking(long bytes, Scheduler scheduler) {
+        acquireBlocking(NO_TENANT, bytes, scheduler);
+    }
+
+    /** Charges {@code bytes} ahead of all waiters, unless {@code tenant} would exceed its share. */
+    public boolean tryAcquire(String tenant, long bytes, Urgency urgency) {
+        synchronized (pool) {
+            if (!isGrantable(tenant, bytes, urgency)) {
+                return false;
+            }
+            addCharge(tenant, bytes);
+            return true;
         }
     }
 
@@ -89,53 +158,166 @@ public final class MemoryBudget {
             if (usedBytes > 0 && bytes > computeFreeBytes(overdraftBytes)) {
                 return false;
             }
-            usedBytes += bytes;
-            pool.addCharge(bytes);
+            addCharge(NO_TENANT, bytes);
             return true;
         }
     }
 
-    /** Returns a future that completes when the budget is not overdrawn. Charges nothing. */
+    /** Charges {@code bytes} even if that overdraws the budget. */
+    public void charge(long bytes) {
+        checkArgument(bytes >= 0, "bytes %s is negative", bytes);
+        synchronized (pool) {
+            addCharge(NO_TENANT, bytes);
+        }
+    }
+
+    /** Changes what {@code tenant} holds of memory that was charged without a tenant. */
+    public void attribute(String tenant, long deltaBytes) {
+        synchronized (pool) {
+            addHeldBytes(tenant, deltaBytes);
+        }
+        if (deltaBytes < 0) {
+            grantWaiters();
+        }
+    }
+
+    /** Returns a future that completes when {@code tenant} could acquire {@code bytes}. Charges nothing. */
+    public CompletableFuture<Void> whenAvailable(String tenant, long bytes) {
+        return addWaiter(tenant, bytes, 0);
+    }
+
+    /** Returns a future that completes when the budget is not overdrawn. */
     public CompletableFuture<Void> whenAvailable() {
-        return acquire(0);
+        return whenAvailable(NO_TENANT, 0);
+    }
+
+    public void release(String tenant, long bytes) {
+        synchronized (pool) {
+            checkState(bytes >= 0 && bytes <= usedBytes, "released %s bytes of %s used", bytes, usedBytes);
+            addCharge(tenant, -bytes);
+        }
+        pool.grantWaiters();
     }
 
     public void release(long bytes) {
-        synchronized (pool) {
-            checkState(bytes >= 0 && bytes <= usedBytes, "released %s bytes of %s used", bytes, usedBytes);
-            usedBytes -= bytes;
-            pool.addCharge(-bytes);
-        }
-        pool.grantWaiters();
+        release(NO_TENANT, bytes);
     }
 
     void grantWaiters() {
         for (Waiter waiter = pollGrantable(); waiter != null; waiter = pollGrantable()) {
             if (!waiter.granted().complete(null)) {
-                release(waiter.bytes());
+                release(waiter.tenant(), waiter.chargedBytes());
             }
         }
     }
 
-    private long computeFreeBytes(long overdraftBytes) {
+    private CompletableFuture<Void> addWaiter(String tenant, long bytes, long chargedBytes) {
+        checkArgument(bytes >= 0, "bytes %s is negative", bytes);
+        var granted = new CompletableFuture<Void>();
         synchronized (pool) {
-            return Math.min(
-                    LongMath.saturatedAdd(capacityBytes - usedBytes, overdraftBytes),
-                    pool.getFreeBytes(priority, overdraftBytes));
+            boolean skipsQueue = !hasWaiters || (isLight(tenant, bytes) && !waitersByTenant.containsKey(tenant));
+            if (skipsQueue && isGrantable(tenant, bytes, Urgency.BULK)) {
+                addCharge(tenant, chargedBytes);
+                granted.complete(null);
+                return granted;
+            }
+            waitersByTenant
+                    .computeIfAbsent(tenant, _ -> new ArrayDeque<>())
+                    .add(new Waiter(tenant, bytes, chargedBytes, granted));
+            hasWaiters = true;
         }
+        grantWaiters();
+        return granted;
     }
 
+    /** Only the next waiter is eligible, so that small requests cannot starve a large one. */
     private @Nullable Waiter pollGrantable() {
-        if (waiters.isEmpty()) {
+        if (!hasWaiters) {
             return null;
         }
         synchronized (pool) {
-            while (!waiters.isEmpty() && waiters.element().granted().isCancelled()) {
-                waiters.remove();
+            Waiter next = findNextWaiter();
+            hasWaiters = next != null;
+            if (next == null || !isGrantable(next.tenant(), next.bytes(), Urgency.BULK)) {
+                return null;
             }
-            return !waiters.isEmpty() && tryAcquire(waiters.element().bytes(), 0) ? waiters.remove() : null;
+            Queue<Waiter> queue = requireNonNull(waitersByTenant.remove(next.tenant()));
+            queue.remove();
+            if (!queue.isEmpty()) {
+                waitersByTenant.putLast(next.tenant(), queue);
+            }
+            addCharge(next.tenant(), next.chargedBytes());
+            return next;
         }
     }
 
-    private record Waiter(long bytes, CompletableFuture<Void> granted) {}
+    /** Also discards the cancelled waiters at the head of each queue. */
+    @GuardedBy("pool")
+    private @Nullable Waiter findNextWaiter() {
+        Waiter next = null;
+        long minHeldBytes = Long.MAX_VALUE;
+        for (Iterator<Queue<Waiter>> queues = waitersByTenant.values().iterator(); queues.hasNext(); ) {
+            Queue<Waiter> queue = queues.next();
+            while (!queue.isEmpty() && queue.element().granted().isCancelled()) {
+                queue.remove();
+            }
+            Waiter head = queue.peek();
+            if (head == null) {
+                queues.remove();
+            } else if (getHeldBytes(head.tenant()) < minHeldBytes) {
+                next = head;
+                minHeldBytes = getHeldBytes(head.tenant());
+            }
+        }
+        return next;
+    }
+
+    @GuardedBy("pool")
+    private boolean isGrantable(String tenant, long bytes, Urgency urgency) {
+        if (usedBytes == 0) {
+            return true;
+        }
+        long reserveBytes = getCapacityBytes() / RESERVE_DIVISOR;
+        long remainingBytes = computeFreeBytes(0) - bytes;
+        if (urgency == Urgency.SPECULATIVE) {
+            remainingBytes -= reserveBytes;
+        } else if (tenant.equals(NO_TENANT)) {
+            return remainingBytes >= 0;
+        } else if (isLight(tenant, bytes)) {
+            return usedBytes + bytes - reserveBytes <= getCapacityBytes()
+                    && (urgency == Urgency.CONTROL || bytes <= pool.getFreeBytes(priority, Long.MAX_VALUE));
+        }
+        return Math.ceilDiv(getHeldBytes(tenant) + bytes, urgency.freeMultiple) <= remainingBytes;
+    }
+
+    @GuardedBy("pool")
+    private boolean isLight(String tenant, long bytes) {
+        return !tenant.equals(NO_TENANT) && getHeldBytes(tenant) + bytes <= getCapacityBytes() / LIGHT_TENANT_DIVISOR;
+    }
+
+    @GuardedBy("pool")
+    private long computeFreeBytes(long overdraftBytes) {
+        return Math.min(
+                LongMath.saturatedAdd(getCapacityBytes() - usedBytes, overdraftBytes),
+                pool.getFreeBytes(priority, overdraftBytes));
+    }
+
+    @GuardedBy("pool")
+    private long getHeldBytes(String tenant) {
+        return heldBytesByTenant.getOrDefault(tenant, 0L);
+    }
+
+    @GuardedBy("pool")
+    private void addCharge(String tenant, long deltaBytes) {
+        usedBytes += deltaBytes;
+        pool.addCharge(deltaBytes);
+        addHeldBytes(tenant, deltaBytes);
+    }
+
+    @GuardedBy("pool")
+    private void addHeldBytes(String tenant, long deltaBytes) {
+        if (deltaBytes != 0 && !tenant.equals(NO_TENANT)) {
+            heldBytesByTenant.merge(tenant, deltaBytes, (held, delta) -> held + delta == 0 ? null : held + delta);
+        }
+    }
 }

@@ -46,6 +46,12 @@ public final class MemoryPool {
 
     /** Adds a budget of at most {@code capacityBytes}, which lives as long as the pool. */
     public MemoryBudget createBudget(long capacityBytes, Priority priority) {
+        checkArgument(capacityBytes > 0, "capacityBytes %s is not positive", capacityBytes);
+        return createBudget(() -> capacityBytes, priority);
+    }
+
+    /** Adds a budget of variable capacity. Each grant calls {@code capacityBytes} under the pool's monitor. */
+    public MemoryBudget createBudget(LongSupplier capacityBytes, Priority priority) {
         var budget = new MemoryBudget(this, capacityBytes, priority);
         budgets.add(budget);
         return budget;

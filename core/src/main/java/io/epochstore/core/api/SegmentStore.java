@@ -110,5 +110,5 @@ public interface SegmentStore {
     /** Starts to read up to {@code maxLength} bytes; {@link Long#MAX_VALUE} reads to the current length. */
     CompletableFuture<RangeRead> openRead(long segmentId, long offset, long maxLength);
 
-    TailSession openTailSession(TailListener listener);
+    <K> TailSession<K> openTailSession(TailListener<K> listener);
 }

@@ -1,22 +1,22 @@
 package io.epochstore.core.api;
 
 /** The tail subscriptions of one consumer in one container. Thread-safe; calls take effect in order. */
-public interface TailSession extends AutoCloseable {
+public interface TailSession<K> extends AutoCloseable {
     /**
      * Delivers the bytes of a segment from {@code offset}, which may be any retained offset up to the length.
      *
-     * @param subscriptionId chosen by the caller; replaces an active subscription with the same id
+     * @param key replaces an active subscription with an equal key
      */
-    void subscribe(long subscriptionId, long segmentId, long offset);
+    void subscribe(K key, long segmentId, long offset);
 
     /**
      * Suspends a subscription whenever its next byte is at or above {@code limitOffset}. It keeps its read-ahead for a short
-     * time. A new subscription has no limit. An unknown id is ignored.
+     * time. A new subscription has no limit. An unknown key is ignored.
      */
-    void setLimit(long subscriptionId, long limitOffset);
+    void setLimit(K key, long limitOffset);
 
-    /** Ends a subscription without an event. An unknown id is ignored. */
-    void unsubscribe(long subscriptionId);
+    /** Ends a subscription without an event. An unknown key is ignored. */
+    void unsubscribe(K key);
 
     /** Signals that {@link TailListener#isReady()} has become true again. */
     void resume();

@@ -15,53 +15,51 @@ import java.util.function.Consumer;
  * <p>Only {@link #subscribe} can report a refusal, so only it waits in the container's bounded queue. The other calls change
  * the waiting subscription in place.
  */
-final class ContainerTailSession implements TailSession {
+final class ContainerTailSession<K> implements TailSession<K> {
     private final ContainerLifecycle lifecycle;
-    private final TailSubscriber subscriber;
+    private final TailSubscriber<K> subscriber;
 
     /** Confined to the container's executor. */
-    private final Map<Long, QueuedSubscription> queuedById = new HashMap<>();
+    private final Map<K, QueuedSubscription> queuedByKey = new HashMap<>();
 
     private static final class QueuedSubscription {
         OptionalLong limitOffset = OptionalLong.empty();
     }
 
-    ContainerTailSession(ContainerLifecycle lifecycle, TailSubscriber subscriber) {
+    ContainerTailSession(ContainerLifecycle lifecycle, TailSubscriber<K> subscriber) {
         this.lifecycle = lifecycle;
         this.subscriber = subscriber;
     }
 
     @Override
-    public void subscribe(long subscriptionId, long segmentId, long offset) {
+    public void subscribe(K key, long segmentId, long offset) {
         var queued = new QueuedSubscription();
-        lifecycle.executeNow(_ -> queuedById.put(subscriptionId, queued));
+        lifecycle.executeNow(_ -> queuedByKey.put(key, queued));
         lifecycle.submitRequest(
                 owner -> {
-                    if (queuedById.remove(subscriptionId, queued)) {
-                        owner.getTails().subscribe(subscriber, subscriptionId, segmentId, offset);
-                        queued.limitOffset.ifPresent(
-                                limit -> owner.getTails().setLimit(subscriber, subscriptionId, limit));
+                    if (queuedByKey.remove(key, queued)) {
+                        owner.getTails().subscribe(subscriber, key, segmentId, offset);
+                        queued.limitOffset.ifPresent(limit -> owner.getTails().setLimit(subscriber, key, limit));
                     }
                 },
                 failure -> {
-                    if (queuedById.remove(subscriptionId, queued)) {
-                        subscriber.rejectSubscription(subscriptionId, failure);
+                    if (queuedByKey.remove(key, queued)) {
+                        subscriber.rejectSubscription(key, failure);
                     }
                 });
     }
 
     @Override
-    public void setLimit(long subscriptionId, long limitOffset) {
+    public void setLimit(K key, long limitOffset) {
         updateSubscriptions(
-                () -> Optional.ofNullable(queuedById.get(subscriptionId))
+                () -> Optional.ofNullable(queuedByKey.get(key))
                         .ifPresent(queued -> queued.limitOffset = OptionalLong.of(limitOffset)),
-                tails -> tails.setLimit(subscriber, subscriptionId, limitOffset));
+                tails -> tails.setLimit(subscriber, key, limitOffset));
     }
 
     @Override
-    public void unsubscribe(long subscriptionId) {
-        updateSubscriptions(
-                () -> queuedById.remove(subscriptionId), tails -> tails.unsubscribe(subscriber, subscriptionId));
+    public void unsubscribe(K key) {
+        updateSubscriptions(() -> queuedByKey.remove(key), tails -> tails.unsubscribe(subscriber, key));
     }
 
     @Override
@@ -71,7 +69,7 @@ final class ContainerTailSession implements TailSession {
 
     @Override
     public void close() {
-        updateSubscriptions(queuedById::clear, tails -> tails.unsubscribeAll(subscriber));
+        updateSubscriptions(queuedByKey::clear, tails -> tails.unsubscribeAll(subscriber));
     }
 
     private void updateSubscriptions(Runnable updateQueued, Consumer<TailRegistry> updateStarted) {

@@ -32,15 +32,20 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Translates each call of the API into a command, a query or a lifecycle transition. */
-record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope) implements Container {
+record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String tenant) implements Container {
 
     SegmentContainer(NodeResources node, int containerId, long loadBytesPerSecond) {
-        this(new ContainerLifecycle(node, containerId, loadBytesPerSecond), NameScope.ALL);
+        this(new ContainerLifecycle(node, containerId, loadBytesPerSecond), NameScope.ALL, "local");
     }
 
     @Override
     public Container withScope(NameScope newScope) {
-        return new SegmentContainer(lifecycle, newScope);
+        return new SegmentContainer(lifecycle, newScope, tenant);
+    }
+
+    @Override
+    public Container withTenant(String newTenant) {
+        return new SegmentContainer(lifecycle, scope, newTenant);
     }
 
     @Override
@@ -108,12 +113,12 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope) implement
 
     @Override
     public CompletableFuture<RangeRead> openRead(long segmentId, long offset, long maxLength) {
-        return submitQuery(queries -> queries.openRead(segmentId, offset, maxLength, scope));
+        return submitQuery(queries -> queries.openRead(segmentId, offset, maxLength, scope, tenant));
     }
 
     @Override
-    public TailSession openTailSession(TailListener listener) {
-        return new ContainerTailSession(lifecycle, new TailSubscriber(listener, scope));
+    public <K> TailSession<K> openTailSession(TailListener<K> listener) {
+        return new ContainerTailSession<>(lifecycle, new TailSubscriber<>(listener, scope, tenant));
     }
 
     @Override

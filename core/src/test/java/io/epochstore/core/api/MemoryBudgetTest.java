@@ -3,7 +3,9 @@ package io.epochstore.core.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
@@ -20,6 +22,50 @@ class MemoryBudgetTest {
         budget.release(10);
         assertThat(small).isCompleted();
         assertThat(budget.getUsedBytes()).isEqualTo(85);
+    }
+
+    @Test
+    void heavyTenantsConvergeToEqualSharesAndLeaveRoom() {
+        MemoryBudget shared = MemoryBudget.createStandalone(15_000);
+        List<CompletableFuture<Void>> first =
+                Stream.generate(() -> shared.acquire("first", 100)).limit(1000).toList();
+        assertThat(shared.getUsedBytes()).isEqualTo(13_100);
+        List<CompletableFuture<Void>> second =
+                Stream.generate(() -> shared.acquire("second", 100)).limit(1000).toList();
+
+        for (int count = 0; count < 100; count++) {
+            shared.release("first", 100);
+        }
+
+        assertThat(first).filteredOn(CompletableFuture::isDone).hasSize(100 + 70);
+        assertThat(second).filteredOn(CompletableFuture::isDone).hasSize(70);
+        assertThat(shared.acquire("third", 500)).isCompleted();
+    }
+
+    @Test
+    void smallRequestsOfAHeavierTenantDoNotStarveALargeOne() {
+        assertThat(budget.acquire("heavy", 80)).isCompleted();
+        CompletableFuture<Void> large = budget.acquire("other", 35);
+
+        budget.release("heavy", 10);
+        assertThat(budget.acquire("heavy", 1)).isNotDone();
+        budget.release("heavy", 10);
+
+        assertThat(large).isCompleted();
+    }
+
+    @Test
+    void fullBudgetStopsAHeavyTenantAndNotALightOne() {
+        MemoryBudget shared = MemoryBudget.createStandalone(25_600);
+        shared.charge(25_600);
+        shared.attribute("heavy", 1000);
+
+        CompletableFuture<Void> heavy = shared.whenAvailable("heavy", 100);
+        assertThat(heavy).isNotDone();
+        assertThat(shared.whenAvailable("light", 100)).isCompleted();
+
+        shared.attribute("heavy", -1000);
+        assertThat(heavy).isCompleted();
     }
 
     @Test

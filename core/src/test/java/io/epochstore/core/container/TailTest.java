@@ -4,8 +4,8 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
-import io.epochstore.core.api.TailEvent;
 import io.epochstore.core.api.TailListener;
 import io.epochstore.core.api.TailSession;
 import io.epochstore.core.api.TakeoverHint;
@@ -28,11 +28,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TailTest {
+    private record EndOfSegment(long key, long length) {}
+
     /** Records subscriptions that start at offset 0, and checks that their bytes are contiguous. */
-    private static final class RecordingListener implements TailListener {
+    private static final class RecordingListener implements TailListener<Long> {
         final Map<Long, String> textById = new TreeMap<>();
-        final List<TailEvent> finalEvents = new ArrayList<>();
+        final List<Object> finalEvents = new ArrayList<>();
         BooleanSupplier readiness = () -> true;
+        boolean refusesData;
         int batchCount;
 
         @Override
@@ -41,17 +44,28 @@ class TailTest {
         }
 
         @Override
-        public void onEvents(List<TailEvent> events) {
-            batchCount++;
-            for (TailEvent event : events) {
-                if (event instanceof TailEvent.Data(long id, long offset, ByteBuf bytes)) {
-                    assertThat(offset).isEqualTo(textById.getOrDefault(id, "").length());
-                    textById.merge(id, bytes.toString(StandardCharsets.UTF_8), String::concat);
-                    bytes.release();
-                } else {
-                    finalEvents.add(event);
-                }
+        public boolean offerData(Long key, long offset, ByteBuf source, int index, int length) {
+            assertThat(offset).isEqualTo(textById.getOrDefault(key, "").length());
+            if (refusesData) {
+                return false;
             }
+            textById.merge(key, source.toString(index, length, StandardCharsets.UTF_8), String::concat);
+            return true;
+        }
+
+        @Override
+        public void onEndOfSegment(Long key, long length) {
+            finalEvents.add(new EndOfSegment(key, length));
+        }
+
+        @Override
+        public void onFailure(Long key, ContainerException failure) {
+            finalEvents.add(failure);
+        }
+
+        @Override
+        public void flush() {
+            batchCount++;
         }
     }
 
@@ -62,12 +76,12 @@ class TailTest {
             Writer first = cluster.createSegment(container, "first");
             Writer second = cluster.createSegment(container, "second");
             var listener = new RecordingListener();
-            TailSession session = container.openTailSession(listener);
-            session.subscribe(1, first.segmentId(), 0);
-            session.subscribe(2, second.segmentId(), 0);
-            session.subscribe(3, second.segmentId(), 0);
+            TailSession<Long> session = container.openTailSession(listener);
+            session.subscribe(1L, first.segmentId(), 0);
+            session.subscribe(2L, second.segmentId(), 0);
+            session.subscribe(3L, second.segmentId(), 0);
             cluster.sleepMillis(1000);
-            session.unsubscribe(3);
+            session.unsubscribe(3L);
 
             cluster.await(container.append(List.of(first.newAppend(1, "one"), second.newAppend(1, "two")), () -> {}));
             assertThat(listener.textById).isEqualTo(Map.of(1L, "one", 2L, "two"));
@@ -75,7 +89,7 @@ class TailTest {
 
             cluster.await(container.sealSegment(first.segmentId()));
             cluster.await(container.deleteSegment(second.segmentId()));
-            assertThat(listener.finalEvents).hasSize(2).first().isEqualTo(new TailEvent.EndOfSegment(1, 3));
+            assertThat(listener.finalEvents).hasSize(2).first().isEqualTo(new EndOfSegment(1, 3));
             assertThat(listener.finalEvents.getLast()).extracting("code").isEqualTo(ErrorCode.SEGMENT_NOT_FOUND);
         });
     }
@@ -89,8 +103,8 @@ class TailTest {
                     Container container = cluster.openContainer("a");
                     Writer writer = cluster.createSegment(container, "truck");
                     var listener = new RecordingListener();
-                    TailSession session = container.openTailSession(listener);
-                    session.subscribe(1, writer.segmentId(), 0);
+                    TailSession<Long> session = container.openTailSession(listener);
+                    session.subscribe(1L, writer.segmentId(), 0);
                     var random = cluster.simulation.newRandom();
                     var expected = new StringBuilder();
                     for (int sequence = 1; sequence <= 200; sequence++) {
@@ -111,8 +125,7 @@ class TailTest {
                     session.resume();
                     cluster.sleepMillis(10_000);
                     assertThat(listener.textById).containsEntry(1L, expected + "last");
-                    assertThat(listener.finalEvents)
-                            .containsExactly(new TailEvent.EndOfSegment(1, expected.length() + 4L));
+                    assertThat(listener.finalEvents).containsExactly(new EndOfSegment(1, expected.length() + 4L));
                 });
     }
 
@@ -127,9 +140,9 @@ class TailTest {
                 cluster.await(container.checkpointNow());
             }
             var listener = new RecordingListener();
-            TailSession session = container.openTailSession(listener);
-            session.subscribe(1, writer.segmentId(), 0);
-            session.setLimit(1, 1);
+            TailSession<Long> session = container.openTailSession(listener);
+            session.subscribe(1L, writer.segmentId(), 0);
+            session.setLimit(1L, 1);
             cluster.sleepMillis(pauseMillis);
             assertThat(listener.textById).containsEntry(1L, "part1");
 
@@ -138,11 +151,34 @@ class TailTest {
                 packRead.compareAndSet(false, request.key().contains("/pack/"));
                 return new StoreFault.None();
             });
-            session.setLimit(1, 6);
+            session.setLimit(1L, 6);
             cluster.sleepMillis(1000);
 
             assertThat(listener.textById).containsEntry(1L, "part1part2");
             assertThat(packRead.get()).isEqualTo(expectsNewRead);
+        });
+    }
+
+    @Test
+    void refusedBytesAreOfferedAgainWithoutAnotherRead() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "one"));
+            cluster.await(container.checkpointNow());
+            var listener = new RecordingListener();
+            listener.refusesData = true;
+            TailSession<Long> session = container.openTailSession(listener);
+            session.subscribe(1L, writer.segmentId(), 0);
+            cluster.sleepMillis(1000);
+            assertThat(listener.textById).isEmpty();
+
+            cluster.injectFault(request -> request.key().contains("/pack/"), TestCluster.TRANSIENT_FAILURE);
+            listener.refusesData = false;
+            session.resume();
+            cluster.sleepMillis(1000);
+
+            assertThat(listener.textById).containsEntry(1L, "one");
         });
     }
 
@@ -154,10 +190,10 @@ class TailTest {
             cluster.append(first, writer.newAppend(1, "one"));
             Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
             var listener = new RecordingListener();
-            TailSession session = second.openTailSession(listener);
-            session.subscribe(1, writer.segmentId(), 0);
-            session.setLimit(1, 0);
-            session.subscribe(2, writer.segmentId(), 0);
+            TailSession<Long> session = second.openTailSession(listener);
+            session.subscribe(1L, writer.segmentId(), 0);
+            session.setLimit(1L, 0);
+            session.subscribe(2L, writer.segmentId(), 0);
             List<CompletableFuture<Long>> appends = Stream.generate(
                             () -> cluster.startAppend(second, writer.newAppend(9, "gap")))
                     .limit(65_536)
@@ -165,8 +201,8 @@ class TailTest {
             assertThat(cluster.assertFailure(ErrorCode.OVERLOADED, appends.getLast()))
                     .hasMessageContaining("already wait");
 
-            session.setLimit(1, 100);
-            session.unsubscribe(2);
+            session.setLimit(1L, 100);
+            session.unsubscribe(2L);
             cluster.await(second.open(TakeoverHint.NONE));
             cluster.sleepMillis(1000);
 
@@ -182,13 +218,13 @@ class TailTest {
             cluster.append(container, writer.newAppend(1, "one"));
             cluster.await(container.truncateSegment(writer.segmentId(), 1));
             var listener = new RecordingListener();
-            TailSession session = container.openTailSession(listener);
+            TailSession<Long> session = container.openTailSession(listener);
             for (long offset : List.of(-1L, 0L, 4L, 3L)) {
                 session.subscribe(offset, writer.segmentId(), offset);
                 cluster.sleepMillis(1000);
             }
             cluster.await(container.handOff());
-            session.subscribe(9, writer.segmentId(), 3);
+            session.subscribe(9L, writer.segmentId(), 3);
             cluster.sleepMillis(1);
 
             assertThat(listener.finalEvents)
@@ -211,7 +247,7 @@ class TailTest {
             listener.readiness = () -> {
                 throw new UnsupportedOperationException("injected defect");
             };
-            container.openTailSession(listener).subscribe(1, writer.segmentId(), 0);
+            container.openTailSession(listener).subscribe(1L, writer.segmentId(), 0);
             cluster.sleepMillis(1000);
             cluster.append(container, writer.newAppend(1, "one"));
 

@@ -3,7 +3,6 @@ package io.epochstore.core.simulation;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentInfo;
-import io.epochstore.core.api.TailEvent;
 import io.epochstore.core.api.TailListener;
 import io.epochstore.core.api.TailSession;
 import io.epochstore.core.simulation.History.Acknowledged;
@@ -39,12 +38,13 @@ record ReadRequests(History history, RandomChoices choices) {
         SegmentInfo info = context.readSegmentInfo(segmentId);
         var listener = new RecordingListener(
                 history, segmentId, choices.drawOneIn(2) ? info.length() : drawRetainedOffset(info));
-        try (TailSession session = context.getContainer().openTailSession(listener)) {
-            session.subscribe(1, segmentId, listener.offset);
+        try (TailSession<Long> session = context.getContainer().openTailSession(listener)) {
+            session.subscribe(1L, segmentId, listener.offset);
             while (!context.getScheduler().awaitCompletion(listener.ended, choices.drawDuration(50, 3000))
                     && !choices.drawOneIn(6)) {
-                listener.ready = !listener.ready;
-                if (listener.ready) {
+                listener.accepting = !listener.accepting;
+                listener.ready = listener.accepting || choices.drawOneIn(2);
+                if (listener.accepting) {
                     session.resume();
                 }
             }
@@ -105,12 +105,13 @@ record ReadRequests(History history, RandomChoices choices) {
         return offset + bytes.length;
     }
 
-    private static final class RecordingListener implements TailListener {
+    private static final class RecordingListener implements TailListener<Long> {
         private final History history;
         private final long segmentId;
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
         private long offset;
         private boolean ready = true;
+        boolean accepting = true;
 
         RecordingListener(History history, long segmentId, long offset) {
             this.history = history;
@@ -124,21 +125,26 @@ record ReadRequests(History history, RandomChoices choices) {
         }
 
         @Override
-        public void onEvents(List<TailEvent> events) {
-            for (TailEvent event : events) {
-                switch (event) {
-                    case TailEvent.Data data -> {
-                        history.addEvent(new PositionReported(segmentId, data.offset(), offset));
-                        offset = recordDelivery(history, segmentId, offset, data.bytes());
-                    }
-                    case TailEvent.EndOfSegment end -> {
-                        history.addEvent(new PositionReported(segmentId, end.length(), offset));
-                        ended.complete(null);
-                    }
-                    case TailEvent.Failed failed ->
-                        ended.completeExceptionally(new ContainerException(failed.code(), failed.message()));
-                }
+        public boolean offerData(Long key, long dataOffset, ByteBuf source, int index, int length) {
+            history.addEvent(new PositionReported(segmentId, dataOffset, offset));
+            if (accepting) {
+                offset = recordDelivery(history, segmentId, offset, source.retainedSlice(index, length));
             }
+            return accepting;
         }
+
+        @Override
+        public void onEndOfSegment(Long key, long length) {
+            history.addEvent(new PositionReported(segmentId, length, offset));
+            ended.complete(null);
+        }
+
+        @Override
+        public void onFailure(Long key, ContainerException failure) {
+            ended.completeExceptionally(failure);
+        }
+
+        @Override
+        public void flush() {}
     }
 }

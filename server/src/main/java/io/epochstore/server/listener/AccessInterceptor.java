@@ -143,6 +143,7 @@ public final class AccessInterceptor implements ServerInterceptor {
                     call, deniedCalls.recordRefusal(call, "no grant of '" + principal + "' permits " + methodName));
         }
         CallMemory memory = CallControl.getCurrent().getMemory();
+        memory.setPrincipal(principal);
         if (!memory.tryAuthorize()) {
             return refuseCall(call, Status.RESOURCE_EXHAUSTED.withDescription(memory.describeRefusal()));
         }

@@ -15,6 +15,7 @@ public final class CallMemory {
     private final List<Account> responseAccounts = new CopyOnWriteArrayList<>();
 
     private volatile boolean clientBacklogged;
+    private volatile String tenant;
 
     // Guarded by this.
     private long stateBytes;
@@ -25,6 +26,19 @@ public final class CallMemory {
         this.connection = connection;
         this.stateBytes = stateBytes;
         this.evictor = evictor;
+        this.tenant = connection.getName();
+    }
+
+    /** Returns whose fair share the call uses: its principal or, without authentication, its connection. */
+    public String getTenant() {
+        return tenant;
+    }
+
+    /** Must precede {@link #tryAuthorize}. An empty {@code principal} means that the listener has no authentication. */
+    public void setPrincipal(String principal) {
+        if (!principal.isEmpty()) {
+            tenant = "principal " + principal;
+        }
     }
 
     /** Moves the call out of the anonymous budget, or returns false if the budget for calls refuses it. */

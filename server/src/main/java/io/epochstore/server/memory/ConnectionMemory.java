@@ -2,6 +2,7 @@ package io.epochstore.server.memory;
 
 import io.epochstore.server.memory.EvictingBudget.Account;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** The charges of one client connection, on any transport. Thread-safe. */
@@ -9,6 +10,9 @@ public final class ConnectionMemory {
     /** A TLS session, a partly received record and frame, and the protocol's tables. */
     private static final int CONNECTION_BYTES = 64 << 10;
 
+    private static final AtomicLong CONNECTION_COUNT = new AtomicLong();
+
+    private final String name = "connection " + CONNECTION_COUNT.incrementAndGet();
     private final ListenerBudgets budgets;
     private final Account anonymousAccount;
     private final Account callAccount;
@@ -51,6 +55,10 @@ public final class ConnectionMemory {
     public void close() {
         anonymousAccount.close();
         callAccount.close();
+    }
+
+    String getName() {
+        return name;
     }
 
     ListenerBudgets getBudgets() {

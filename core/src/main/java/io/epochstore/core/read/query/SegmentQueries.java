@@ -118,14 +118,14 @@ public final class SegmentQueries {
         });
     }
 
-    public RangeRead openRead(long segmentId, long offset, long maxLength, NameScope scope) {
+    public RangeRead openRead(long segmentId, long offset, long maxLength, NameScope scope, String tenant) {
         Rejections.checkAtLeast("maxLength", maxLength, 0);
         return readLinearizably(
                 snapshot -> {
                     SegmentState segment = snapshot.requireSegment(segmentId, scope);
                     Rejections.checkReadable(segment, offset);
                     long endOffset = offset + Math.min(maxLength, segment.getLength() - offset);
-                    SegmentReader reader = readers.openReader(segmentId, offset, endOffset);
+                    SegmentReader reader = readers.openReader(tenant, segmentId, offset, endOffset);
                     // The first fetch overlaps the ownership confirmation.
                     reader.prefetch();
                     return new SegmentRangeRead(context, readers, segment.toInfo(), endOffset, reader);

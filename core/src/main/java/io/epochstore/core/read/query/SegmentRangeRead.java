@@ -40,7 +40,7 @@ final class SegmentRangeRead implements RangeRead {
     @Override
     public CompletableFuture<Optional<ByteBuf>> readNext() {
         return context.translateFailures(reader.readNext().thenApply(bytes -> {
-            bytes.ifPresent(readers::recordDelivery);
+            bytes.ifPresent(buffer -> readers.recordDelivery(buffer.readableBytes()));
             return bytes;
         }));
     }

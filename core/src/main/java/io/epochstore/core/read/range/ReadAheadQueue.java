@@ -9,9 +9,10 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a byte range in order, while later parts load in parallel. Blocks; not thread-safe.
@@ -20,16 +21,14 @@ import java.util.concurrent.CompletableFuture;
  * consumer holds little memory.
  */
 final class ReadAheadQueue {
-    /** Read-ahead leaves one part in this many of the budget free, so that stalled consumers cannot block other reads. */
-    private static final int BUDGET_RESERVE_DIVISOR = 4;
-
-    /** A read of up to this size may overdraw the budget by the reserve, so that it does not queue behind replays. */
-    private static final int SMALL_READ_BYTES = 256 << 10;
+    /** The least charge of a request, which bounds the number of their tasks on the heap. */
+    private static final int MIN_CHARGE_BYTES = 32 << 10;
 
     /** A started read. It is charged to the budget until its bytes are returned or released. */
     private record Request(int length, int chargedBytes, CompletableFuture<ByteBuf> bytes) {}
 
     private final ReadSource source;
+    private final String tenant;
     private final long segmentId;
     private final long endOffset;
     private final Scheduler scheduler;
@@ -44,6 +43,7 @@ final class ReadAheadQueue {
 
     ReadAheadQueue(
             ReadSource source,
+            String tenant,
             long segmentId,
             long startOffset,
             long endOffset,
@@ -55,6 +55,7 @@ final class ReadAheadQueue {
                 startOffset,
                 endOffset);
         this.source = source;
+        this.tenant = tenant;
         this.segmentId = segmentId;
         this.endOffset = endOffset;
         this.scheduler = scheduler;
@@ -66,15 +67,24 @@ final class ReadAheadQueue {
         windowBytes = settings.requestSizeBytes();
     }
 
-    /** Returns the next bytes, which the caller releases, or empty at the end of the range. */
-    Optional<ByteBuf> takeNext() {
-        return returnedOffset < endOffset ? Optional.of(source.rereadOnFailure(this::readHead)) : Optional.empty();
+    long getReturnedOffset() {
+        return returnedOffset;
     }
 
-    private ByteBuf readHead() {
+    /** Waits until the next bytes are loaded, or returns false at the end of the range. */
+    boolean loadHead() {
+        if (returnedOffset == endOffset) {
+            return false;
+        }
+        var _ = source.rereadOnFailure(this::awaitHead);
+        return true;
+    }
+
+    private ByteBuf awaitHead() {
         try {
             fillWindow();
-            return takeHead();
+            adaptWindow();
+            return scheduler.await(requests.element().bytes());
         } catch (CorruptObjectException failure) {
             // The bytes may have moved, so the next attempt resolves them again.
             discardReadAhead();
@@ -90,23 +100,37 @@ final class ReadAheadQueue {
                     request.bytes(),
                     bytes -> {
                         bytes.release();
-                        budget.release(request.chargedBytes());
+                        budget.release(tenant, request.chargedBytes());
                     },
-                    _ -> budget.release(request.chargedBytes()));
+                    _ -> budget.release(tenant, request.chargedBytes()));
         }
         requests.clear();
         fragments.clear();
         requestedOffset = returnedOffset;
     }
 
-    private ByteBuf takeHead() {
+    private void adaptWindow() {
         Request head = requests.element();
         if (!head.bytes().isDone()) {
             windowBytes = Math.min(2 * windowBytes, settings.maxReadAheadBytes());
         } else if (requests.stream().allMatch(request -> request.bytes().isDone())) {
             windowBytes = Math.max(windowBytes - head.length(), settings.requestSizeBytes());
         }
-        ByteBuf bytes = scheduler.await(head.bytes());
+    }
+
+    /** Returns the next bytes if they are loaded. Does not block. */
+    @Nullable
+    ByteBuf peekHead() {
+        Request head = requests.peek();
+        return head != null && head.bytes().state() == Future.State.SUCCESS
+                ? head.bytes().resultNow()
+                : null;
+    }
+
+    /** Removes the loaded next bytes, which the caller releases. Does not block. */
+    ByteBuf takeHead() {
+        Request head = requests.element();
+        ByteBuf bytes = head.bytes().resultNow();
         checkState(
                 bytes.readableBytes() == head.length(),
                 "expected %s bytes, read %s",
@@ -114,26 +138,24 @@ final class ReadAheadQueue {
                 bytes.readableBytes());
         requests.remove();
         returnedOffset += head.length();
-        budget.release(head.chargedBytes());
+        budget.release(tenant, head.chargedBytes());
         return bytes;
     }
 
     /** Starts the requests that the window and the budget allow. Blocks only to resolve them, and to charge the first. */
     void fillWindow() {
-        long reserveBytes = budget.getCapacityBytes() / BUDGET_RESERVE_DIVISOR;
-        long allowedBytes = (long) (throttle.getAllowedFraction() * (budget.getCapacityBytes() - reserveBytes));
         while (requestedOffset < endOffset && requests.size() < settings.maxConcurrentRequests()) {
             long offset = requestedOffset;
             Fragment fragment = findFragment(offset);
             int length =
                     (int) Math.min(Math.min(fragment.getEndOffset(), endOffset) - offset, settings.requestSizeBytes());
-            int chargedBytes = Math.max(length, Math.min(fragment.minBufferBytes(), settings.requestSizeBytes()));
+            int chargedBytes = Math.clamp(
+                    Math.max(fragment.minBufferBytes(), MIN_CHARGE_BYTES), length, settings.requestSizeBytes());
             if (requests.isEmpty()) {
-                if (chargedBytes > SMALL_READ_BYTES || !budget.tryAcquire(chargedBytes, reserveBytes)) {
-                    budget.acquireBlocking(chargedBytes, scheduler);
-                }
-            } else if (offset + length - returnedOffset > windowBytes
-                    || !budget.tryAcquire(chargedBytes, allowedBytes - budget.getCapacityBytes())) {
+                budget.acquireBlocking(tenant, chargedBytes, scheduler);
+            } else if (offset + length - returnedOffset
+                            > Math.min(windowBytes, throttle.getAllowedFraction() * settings.maxReadAheadBytes())
+                    || !budget.tryAcquire(tenant, chargedBytes, MemoryBudget.Urgency.SPECULATIVE)) {
                 return;
             }
             requests.add(new Request(

@@ -7,6 +7,8 @@ import io.netty.buffer.ByteBuf;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** An asynchronous read of one committed byte range of a segment. Thread-safe; only {@link #prefetch} blocks. */
 public final class SegmentReader implements AutoCloseable {
@@ -21,13 +23,14 @@ public final class SegmentReader implements AutoCloseable {
     /** Creates a reader whose buffers are charged to the read budget until they are returned. Makes no request. */
     SegmentReader(
             ReadSource source,
+            String tenant,
             long segmentId,
             long startOffset,
             long endOffset,
             Scheduler scheduler,
             ReadResources resources) {
         this.scheduler = scheduler;
-        queue = new ReadAheadQueue(source, segmentId, startOffset, endOffset, scheduler, resources);
+        queue = new ReadAheadQueue(source, tenant, segmentId, startOffset, endOffset, scheduler, resources);
     }
 
     /**
@@ -48,6 +51,33 @@ public final class SegmentReader implements AutoCloseable {
      * this reader meanwhile. At most one call may be outstanding. A failure closes the reader.
      */
     public CompletableFuture<Optional<ByteBuf>> readNext() {
+        return startRead(() -> queue.loadHead() ? Optional.of(queue.takeHead()) : Optional.empty());
+    }
+
+    /**
+     * Like {@link #readNext}, but the bytes stay in this reader, and charged, until {@link #takeLoaded}. The result is false
+     * after the end of the range.
+     */
+    public CompletableFuture<Boolean> loadNext() {
+        return startRead(queue::loadHead);
+    }
+
+    /** Returns the next bytes without retaining them, or null if they are not loaded. No call may be outstanding. */
+    public @Nullable ByteBuf peekLoaded() {
+        return queue.peekHead();
+    }
+
+    /** Removes the result of {@link #peekLoaded}, which the caller releases. */
+    public ByteBuf takeLoaded() {
+        return queue.takeHead();
+    }
+
+    /** Returns the segment offset of the next bytes. No call may be outstanding. */
+    public long getNextOffset() {
+        return queue.getReturnedOffset();
+    }
+
+    private <T> CompletableFuture<T> startRead(Supplier<T> read) {
         synchronized (this) {
             checkState(!reading, "another readNext call is outstanding");
             if (closed) {
@@ -57,7 +87,7 @@ public final class SegmentReader implements AutoCloseable {
         }
         return scheduler.fork("segment-read", () -> {
             try {
-                return queue.takeNext();
+                return read.get();
             } catch (RuntimeException failure) {
                 close();
                 throw failure;

@@ -1,8 +1,8 @@
 package io.epochstore.core.read.range;
 
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.CommittedState;
-import io.netty.buffer.ByteBuf;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Opens the readers of one epoch, and counts the bytes that range reads and subscriptions deliver. Thread-safe. */
@@ -21,11 +21,15 @@ public final class SegmentReaders {
     }
 
     /** Returns a reader of a committed range, which the caller closes. Makes no request. */
-    public SegmentReader openReader(long segmentId, long startOffset, long endOffset) {
-        return new SegmentReader(source, segmentId, startOffset, endOffset, context.getScheduler(), resources);
+    public SegmentReader openReader(String tenant, long segmentId, long startOffset, long endOffset) {
+        return new SegmentReader(source, tenant, segmentId, startOffset, endOffset, context.getScheduler(), resources);
     }
 
-    public void recordDelivery(ByteBuf bytes) {
-        deliveredBytes.addAndGet(bytes.readableBytes());
+    public MemoryBudget getCatchUpPermits() {
+        return resources.catchUpPermits();
+    }
+
+    public void recordDelivery(long bytes) {
+        deliveredBytes.addAndGet(bytes);
     }
 }

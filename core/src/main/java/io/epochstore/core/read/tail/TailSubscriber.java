@@ -2,57 +2,34 @@ package io.epochstore.core.read.tail;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.NameScope;
-import io.epochstore.core.api.TailEvent;
 import io.epochstore.core.api.TailListener;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
-/** One consumer's subscriptions and its undelivered events. Confined to the container's executor. */
-public final class TailSubscriber {
-    private final TailListener listener;
-    private final NameScope scope;
-    private final Map<Long, TailSubscription> subscriptionsById = new LinkedHashMap<>();
-    private List<TailEvent> pendingEvents = new ArrayList<>();
+/** One consumer's subscriptions in one container. Confined to the container's executor. */
+public final class TailSubscriber<K> {
+    final TailListener<K> listener;
+    final NameScope scope;
+    final String tenant;
+    final Map<K, TailSubscription<K>> subscriptionsByKey = new LinkedHashMap<>();
 
-    public TailSubscriber(TailListener listener, NameScope scope) {
+    /** The subscriptions that are behind and wait for {@link io.epochstore.core.api.TailSession#resume}. */
+    final Set<TailSubscription<?>> awaitingResume = new LinkedHashSet<>();
+
+    /** Whether the listener has received an event since its last flush. */
+    boolean needsFlush;
+
+    public TailSubscriber(TailListener<K> listener, NameScope scope, String tenant) {
         this.listener = listener;
         this.scope = scope;
+        this.tenant = tenant;
     }
 
-    NameScope getScope() {
-        return scope;
-    }
-
-    /** Reports at once that the subscription {@code subscriptionId} could not start. */
-    public void rejectSubscription(long subscriptionId, ContainerException failure) {
-        addEvent(toEvent(subscriptionId, failure));
-        flushEvents();
-    }
-
-    static TailEvent toEvent(long subscriptionId, ContainerException failure) {
-        return new TailEvent.Failed(
-                subscriptionId, failure.getCode(), String.valueOf(failure.getMessage()), failure.getOffset());
-    }
-
-    Map<Long, TailSubscription> getSubscriptionsById() {
-        return subscriptionsById;
-    }
-
-    boolean isReady() {
-        return listener.isReady();
-    }
-
-    void addEvent(TailEvent event) {
-        pendingEvents.add(event);
-    }
-
-    void flushEvents() {
-        if (!pendingEvents.isEmpty()) {
-            List<TailEvent> events = pendingEvents;
-            pendingEvents = new ArrayList<>();
-            listener.onEvents(events);
-        }
+    /** Reports at once that the subscription {@code key} could not start. */
+    public void rejectSubscription(K key, ContainerException failure) {
+        listener.onFailure(key, failure);
+        listener.flush();
     }
 }

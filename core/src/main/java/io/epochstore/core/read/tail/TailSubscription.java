@@ -1,14 +1,11 @@
 package io.epochstore.core.read.tail;
 
-import io.epochstore.core.api.SegmentInfo;
-import io.epochstore.core.read.range.SegmentReader;
-import io.epochstore.core.state.epoch.OneShotTimer;
 import org.jspecify.annotations.Nullable;
 
 /** The position of one subscriber in one segment. Confined to the epoch's executor. */
-final class TailSubscription {
+final class TailSubscription<K> {
     enum State {
-        /** Waits for a catch-up step, or runs one. */
+        /** Waits for a catch-up, or runs one. */
         CATCHING_UP,
         /** Is behind, and waits for its listener to become ready or for a higher limit. */
         PAUSED,
@@ -17,9 +14,13 @@ final class TailSubscription {
         ENDED
     }
 
-    final TailSubscriber subscriber;
-    final long id;
+    final TailSubscriber<K> subscriber;
+    final K key;
     final long segmentId;
+
+    /** Distinguishes the subscriptions of one segment. */
+    final long serial;
+
     long nextOffset;
     long limitOffset = Long.MAX_VALUE;
     State state = State.CATCHING_UP;
@@ -27,30 +28,34 @@ final class TailSubscription {
     @Nullable
     CatchUp catchUp;
 
-    /**
-     * A read up to the length of {@code target}.
-     *
-     * @param commitCount a number of this epoch's commits that {@code target} includes
-     * @param pauseTimer closes the read during a long pause, which frees its read-ahead for other readers
-     */
-    record CatchUp(SegmentInfo target, long commitCount, SegmentReader reader, OneShotTimer pauseTimer) {}
+    // The list of the segment's subscriptions. It is intrusive, so that a commit dereferences no collection for a
+    // segment.
+    @Nullable
+    TailSubscription<?> previous;
 
-    TailSubscription(TailSubscriber subscriber, long id, long segmentId, long nextOffset) {
+    @Nullable
+    TailSubscription<?> next;
+
+    TailSubscription(TailSubscriber<K> subscriber, K key, long segmentId, long serial, long nextOffset) {
         this.subscriber = subscriber;
-        this.id = id;
+        this.key = key;
         this.segmentId = segmentId;
+        this.serial = serial;
         this.nextOffset = nextOffset;
     }
 
-    boolean acceptsData() {
-        return nextOffset < limitOffset && subscriber.isReady();
+    boolean isBelowLimit() {
+        return nextOffset < limitOffset;
     }
 
-    void closeCatchUp() {
-        if (catchUp != null) {
-            catchUp.pauseTimer().cancel();
-            catchUp.reader().close();
-            catchUp = null;
+    boolean acceptsData() {
+        return isBelowLimit() && subscriber.listener.isReady();
+    }
+
+    void pause() {
+        state = State.PAUSED;
+        if (isBelowLimit()) {
+            subscriber.awaitingResume.add(this);
         }
     }
 }

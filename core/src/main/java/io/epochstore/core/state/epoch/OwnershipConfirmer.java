@@ -1,14 +1,15 @@
 package io.epochstore.core.state.epoch;
-import io.epochstore.runtime.Futures;
-import java.util.Deque;
-import java.util.function.Predicate;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Confirms that an epoch was still the latest after a request arrived. Thread-safe.
  *
@@ -43,13 +44,26 @@ public final class OwnershipConfirmer {
     private final EpochContext context;
 
     /** In arrival order. */
-    @GuardedBy("this") private final Deque<Batch> batches = new ArrayDeque<>();
-    @GuardedBy("this") private long nextSlot;
-    @GuardedBy("this") private long nextProbe;
-    @GuardedBy("this") private long lastIssueNanos;
-    @GuardedBy("this") private long steadySlotCount;
-    @GuardedBy("this") private int probeTaskCount;
-    @GuardedBy("this") private boolean probeRequested;
+    @GuardedBy("this")
+    private final Deque<Batch> batches = new ArrayDeque<>();
+
+    @GuardedBy("this")
+    private long nextSlot;
+
+    @GuardedBy("this")
+    private long nextProbe;
+
+    @GuardedBy("this")
+    private long lastIssueNanos;
+
+    @GuardedBy("this")
+    private long steadySlotCount;
+
+    @GuardedBy("this")
+    private int probeTaskCount;
+
+    @GuardedBy("this")
+    private boolean probeRequested;
 
     public OwnershipConfirmer(EpochContext context) {
         this.context = context;
@@ -105,7 +119,8 @@ public final class OwnershipConfirmer {
         for (OptionalLong next = startProbe(); next.isPresent(); next = startProbe()) {
             long probe = next.getAsLong();
             // Absence cannot be verified, so two GETs must agree. One wrong 404 then permits no stale read.
-            CompletableFuture<Void> second = context.getScheduler().forkAction("confirm-ownership", context::throwIfSuperseded);
+            CompletableFuture<Void> second =
+                    context.getScheduler().forkAction("confirm-ownership", context::throwIfSuperseded);
             Futures.addCallback(second, _ -> {}, context.failureHandler());
             context.throwIfSuperseded();
             context.getScheduler().await(second);

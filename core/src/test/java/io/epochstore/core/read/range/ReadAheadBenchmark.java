@@ -43,7 +43,7 @@ class ReadAheadBenchmark {
             var source = new ColdSource(environment, extentBytes, new byte[settings.requestSizeBytes()]);
             var resources = new ReadResources(
                     MemoryBudget.createStandalone(512 << 20), new ReadAheadThrottle(environment.clock()), settings);
-            try (var reader = new SegmentReader(source, 1, 0, RANGE_BYTES, scheduler, resources)) {
+            try (var reader = new SegmentReader(source, "tenant", 1, 0, RANGE_BYTES, scheduler, resources)) {
                 assertThat(Stream.generate(() -> scheduler.await(reader.readNext()))
                                 .takeWhile(Optional::isPresent)
                                 .mapToLong(bytes -> bytes.orElseThrow().readableBytes())

@@ -67,6 +67,7 @@ class SegmentReaderTest {
         SegmentReader openReader(int length) {
             return new SegmentReader(
                     this,
+                    "tenant",
                     1,
                     BASE_OFFSET,
                     BASE_OFFSET + length,

@@ -4,45 +4,49 @@ import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionEvent;
+import io.epochstore.server.rpc.call.ResponseStream;
+import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Packs subscription events into as few responses as the protocol's limits allow. Not thread-safe. */
-final class EventBatcher {
-    private final Consumer<PayloadResponse> sink;
+final class EventBatcher implements SubscriptionSink {
+    private final ResponseStream<PayloadResponse> responses;
     private final List<SubscriptionEvent> events = new ArrayList<>();
     private final List<ByteBuf> payloads = new ArrayList<>();
     private int payloadBytes;
 
-    EventBatcher(Consumer<PayloadResponse> sink) {
-        this.sink = sink;
+    EventBatcher(ResponseStream<PayloadResponse> responses) {
+        this.responses = responses;
     }
 
-    /** Adds an event. {@code data} is borrowed until the next {@link #flush}. */
-    void addData(long subscriptionId, long offset, ByteBuf data) {
-        payloads.add(data);
-        payloadBytes += data.readableBytes();
+    @Override
+    public void addData(long subscriptionId, long offset, ByteBuf source, int index, int length) {
+        payloads.add(source.slice(index, length));
+        payloadBytes += length;
         addEvent(SubscriptionEvent.newBuilder()
                 .setSubscriptionId(subscriptionId)
                 .setOffset(offset)
-                .setLength(data.readableBytes()));
+                .setLength(length));
     }
 
-    void addEndOfSegment(long subscriptionId, long length) {
+    @Override
+    public void addEndOfSegment(long subscriptionId, long length) {
         addEvent(SubscriptionEvent.newBuilder()
                 .setSubscriptionId(subscriptionId)
                 .setOffset(length)
                 .setEndOfSegment(true));
     }
 
-    void addError(long subscriptionId, ErrorDetail error) {
+    @Override
+    public void addError(long subscriptionId, ErrorDetail error) {
         addEvent(
                 SubscriptionEvent.newBuilder().setSubscriptionId(subscriptionId).setError(error));
     }
 
-    void flush() {
+    @Override
+    public void flush() {
         if (events.isEmpty()) {
             return;
         }
@@ -51,7 +55,22 @@ final class EventBatcher {
         events.clear();
         payloads.clear();
         payloadBytes = 0;
-        sink.accept(response);
+        responses.sendResponse(response);
+    }
+
+    @Override
+    public boolean isDrained() {
+        return responses.isReady();
+    }
+
+    @Override
+    public void runWhenDrained(Runnable action) {
+        responses.runWhenReady(action);
+    }
+
+    @Override
+    public void abort(RuntimeException defect) {
+        responses.finishCall(Status.INTERNAL.withDescription(defect.toString()));
     }
 
     private void addEvent(SubscriptionEvent.Builder event) {

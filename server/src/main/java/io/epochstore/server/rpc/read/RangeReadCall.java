@@ -10,6 +10,8 @@ import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.listener.CallControl;
+import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.call.ResponseStream;
@@ -34,6 +36,7 @@ final class RangeReadCall {
 
     private final RequestRouter router;
     private final Scheduler scheduler;
+    private final CallMemory memory = CallControl.getCurrent().getMemory();
     private final EvictingBudget.Account sendAccount;
     private final ReadRequest request;
     private final int containerId;
@@ -76,7 +79,7 @@ final class RangeReadCall {
     }
 
     private void sendRange(Semaphore readPermits) {
-        SegmentStore container = router.getContainer(containerId);
+        SegmentStore container = router.getContainer(containerId).withTenant(memory.getTenant());
         long maxLength = request.hasMaxLength() ? request.getMaxLength() : Long.MAX_VALUE;
         if (!readPermits.tryAcquire()) {
             throw new RequestException(

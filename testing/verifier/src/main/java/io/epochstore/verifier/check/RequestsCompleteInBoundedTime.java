@@ -3,7 +3,6 @@ package io.epochstore.verifier.check;
 import io.epochstore.verifier.history.Call;
 import io.epochstore.verifier.history.FaultKind;
 import io.epochstore.verifier.history.Request;
-import io.epochstore.verifier.history.Result;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

@@ -343,7 +343,9 @@ class CheckReportTest {
     @ParameterizedTest
     @CsvSource({
         "256000000, 31, 1, true",
-        "512000000, 31, 1, true", "512000000, 30, 31, true", "512000000, 30, 30, false"
+        "512000000, 31, 1, true",
+        "512000000, 30, 31, true",
+        "512000000, 30, 30, false"
     })
     void detectsSlowOrStalledSubscription(
             int deliveredBytes, long seconds, long stallSeconds, boolean expectedViolation) {

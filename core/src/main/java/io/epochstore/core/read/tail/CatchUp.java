@@ -1,0 +1,188 @@
+package io.epochstore.core.read.tail;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.read.range.SegmentReader;
+import io.epochstore.core.read.range.SegmentReaders;
+import io.epochstore.core.state.epoch.EpochContext;
+import io.epochstore.core.state.epoch.OneShotTimer;
+import io.epochstore.core.state.epoch.OwnershipConfirmer;
+import io.epochstore.core.state.segment.CommittedState;
+import io.epochstore.core.state.segment.Rejections;
+import io.epochstore.core.state.segment.SegmentState;
+import io.epochstore.runtime.Futures;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings one subscription to the end of its segment, and holds a permit of the {@link CatchUpScheduler} meanwhile. Confined to
+ * the epoch's executor.
+ *
+ * <p>The first step looks up the segment's length in a snapshot, and each further step waits for a buffer. The subscription then
+ * takes the commits since that snapshot from memory and becomes live. If they have left memory, it needs another catch-up.
+ */
+final class CatchUp {
+    /** A longer pause ends the catch-up, which frees its permit and its read-ahead for other readers. */
+    private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** After delivering this much, a catch-up yields its permit to a waiting subscription. */
+    private static final long QUANTUM_BYTES = 16 << 20;
+
+    /** What the catch-ups of one epoch share. */
+    record Services(
+            EpochContext context,
+            CommittedState state,
+            OwnershipConfirmer confirmer,
+            SegmentReaders readers,
+            TailDispatcher dispatcher) {}
+
+    private final Services services;
+    private final TailDispatcher dispatcher;
+    private final CatchUpScheduler scheduler;
+    private final TailSubscription<?> subscription;
+    private final long startOffset;
+    private final long includedCommitCount;
+    private final OneShotTimer pauseTimer;
+
+    private @Nullable SegmentInfo target;
+    private @Nullable SegmentReader reader;
+    private boolean stepRunning;
+    private boolean closed;
+
+    CatchUp(Services services, CatchUpScheduler scheduler, TailSubscription<?> subscription) {
+        this.services = services;
+        this.scheduler = scheduler;
+        this.subscription = subscription;
+        dispatcher = services.dispatcher();
+        startOffset = subscription.nextOffset;
+        includedCommitCount = dispatcher.getCommitCount();
+        pauseTimer = new OneShotTimer(services.context().executor(), this::close);
+    }
+
+    void start() {
+        subscription.catchUp = this;
+        trackStep(services.context().getScheduler().fork("tail-lookup", this::findTarget), found -> {
+            target = found;
+            advance(/* refused= */ false);
+        });
+    }
+
+    /** Continues after a pause. */
+    void resume() {
+        advance(/* refused= */ false);
+    }
+
+    /** Releases the read-ahead, and the permit as soon as no step runs. Idempotent. */
+    void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        subscription.catchUp = null;
+        pauseTimer.cancel();
+        if (reader != null) {
+            reader.close();
+        }
+        if (!stepRunning) {
+            scheduler.releasePermit(subscription.subscriber);
+        }
+    }
+
+    /** Committed bytes are right on a fenced owner too, so only a rejection needs a confirmation. Blocks. */
+    private SegmentInfo findTarget() {
+        try {
+            SegmentState segment = services.state()
+                    .read(snapshot -> snapshot.requireSegment(subscription.segmentId, subscription.subscriber.scope));
+            Rejections.checkReadable(segment, startOffset);
+            return segment.toInfo();
+        } catch (ContainerException rejection) {
+            services.context().getScheduler().await(services.confirmer().confirmOwnership());
+            throw rejection;
+        }
+    }
+
+    private void advance(boolean refused) {
+        SegmentInfo segment = requireNonNull(target);
+        if (subscription.nextOffset == segment.length()) {
+            close();
+            if (segment.sealed()) {
+                dispatcher.completeSubscription(subscription);
+            } else if (!dispatcher.tryMakeLive(subscription, includedCommitCount)) {
+                scheduler.addSubscription(subscription);
+            }
+        } else if (refused || !subscription.acceptsData()) {
+            subscription.pause();
+            if (reader == null) {
+                close();
+            } else {
+                pauseTimer.startIfIdle(PAUSE_TIMEOUT);
+            }
+        } else if (subscription.nextOffset - startOffset >= QUANTUM_BYTES && scheduler.isContended()) {
+            close();
+            scheduler.addSubscription(subscription);
+        } else {
+            pauseTimer.cancel();
+            readNext(segment.length());
+        }
+    }
+
+    private void readNext(long endOffset) {
+        if (reader == null) {
+            reader = services.readers()
+                    .openReader(subscription.subscriber.tenant, subscription.segmentId, startOffset, endOffset);
+        }
+        SegmentReader current = reader;
+        trackStep(current.loadNext(), _ -> advance(!deliverLoaded(current)));
+    }
+
+    /** Returns false if the subscription refuses a buffer, which then stays in {@code source} and charged. */
+    private boolean deliverLoaded(SegmentReader source) {
+        List<ByteBuf> delivered = new ArrayList<>();
+        try {
+            for (ByteBuf bytes = source.peekLoaded(); bytes != null; bytes = source.peekLoaded()) {
+                if (!subscription.acceptsData()
+                        || !dispatcher.offerBytes(
+                                subscription,
+                                source.getNextOffset(),
+                                bytes,
+                                bytes.readerIndex(),
+                                bytes.readableBytes())) {
+                    return false;
+                }
+                delivered.add(source.takeLoaded());
+            }
+            return true;
+        } finally {
+            dispatcher.flushListeners();
+            delivered.forEach(ByteBuf::release);
+        }
+    }
+
+    private <T> void trackStep(CompletableFuture<T> step, Consumer<T> applyResult) {
+        stepRunning = true;
+        Futures.addCallback(
+                step,
+                result -> finishStep(() -> applyResult.accept(result)),
+                cause -> finishStep(() -> dispatcher.failSubscription(
+                        subscription, services.context().translateFailure(cause))));
+    }
+
+    private void finishStep(Runnable handleOutcome) {
+        services.context().executor().execute(() -> {
+            stepRunning = false;
+            if (closed) {
+                scheduler.releasePermit(subscription.subscriber);
+            } else {
+                handleOutcome.run();
+                dispatcher.flushListeners();
+            }
+        });
+    }
+}

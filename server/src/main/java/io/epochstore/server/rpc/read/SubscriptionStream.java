@@ -1,0 +1,309 @@
+package io.epochstore.server.rpc.read;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.SegmentStore;
+import io.epochstore.core.api.TailListener;
+import io.epochstore.core.api.TailSession;
+import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.runtime.SerialExecutor;
+import io.epochstore.server.host.RequestException;
+import io.epochstore.server.memory.CallMemory;
+import io.epochstore.server.memory.EvictingBudget;
+import io.epochstore.server.rpc.call.RequestRouter;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The subscriptions of one client stream on any transport, with one {@link TailSession} for each container. Thread-safe.
+ *
+ * <p>Nothing is queued for a slow client. While too much is unsent, or the node's budget for responses refuses more, the
+ * sessions fall behind.
+ */
+public final class SubscriptionStream {
+    private static final Logger LOG = LoggerFactory.getLogger(SubscriptionStream.class);
+    private static final int MAX_SUBSCRIPTIONS = 1 << 17;
+    private static final int MAX_BUFFERED_BYTES = 4 << 20;
+
+    /** Bounds the events of one commit, which the stream accepts as a whole if it is ready. */
+    private static final int MAX_UNSENT_BYTES = 32 << 20;
+
+    /** The heap of a subscription or a session, here and in its container. */
+    private static final int ITEM_BYTES = 384;
+
+    private static final int MAX_RESERVED_BYTES = 128 << 10;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+    private record ContainerSession(SegmentStore container, TailSession<Subscription> session) {}
+
+    /** Compared by identity, so that late events of an earlier subscription with the same id are dropped. */
+    private static final class Subscription {
+        final long id;
+        final int containerId;
+        final TailSession<Subscription> session;
+        long limitOffset;
+        boolean ended;
+
+        Subscription(long id, int containerId, TailSession<Subscription> session, long limitOffset) {
+            this.id = id;
+            this.containerId = containerId;
+            this.session = session;
+            this.limitOffset = limitOffset;
+        }
+    }
+
+    private final RequestRouter router;
+    private final SerialExecutor retryExecutor;
+    private final CallMemory memory;
+    private final EvictingBudget.Account sendAccount;
+    private final SubscriptionSink sink;
+    private final TailListener<Subscription> listener = new Listener();
+
+    @GuardedBy("this")
+    private final Map<Integer, ContainerSession> sessions = new HashMap<>();
+
+    @GuardedBy("this")
+    private final Map<Long, Subscription> subscriptions = new HashMap<>();
+
+    /** The data that awaits the client. The rest of {@code sendAccount} is reserved. */
+    @GuardedBy("this")
+    private long unsentBytes;
+
+    /** The size of the event that {@code sendAccount} refused, until that much is reserved; otherwise 0. */
+    @GuardedBy("this")
+    private int refusedBytes;
+
+    /** The peak number of subscriptions and sessions, which stays charged because hash tables do not shrink. */
+    @GuardedBy("this")
+    private int chargedItemCount;
+
+    @GuardedBy("this")
+    private boolean resumePending;
+
+    /** Whether a drain or a retry is awaited, either of which calls {@link #resumeSessions}. */
+    @GuardedBy("this")
+    private boolean wakeupPending;
+
+    @GuardedBy("this")
+    private boolean closed;
+
+    /** Creates a stream. The transport closes {@code sendAccount} when it has sent or discarded all events. */
+    public SubscriptionStream(
+            RequestRouter router,
+            SerialExecutor retryExecutor,
+            CallMemory memory,
+            EvictingBudget.Account sendAccount,
+            SubscriptionSink sink) {
+        this.router = router;
+        this.retryExecutor = retryExecutor;
+        this.memory = memory;
+        this.sendAccount = sendAccount;
+        this.sink = sink;
+    }
+
+    /** Replaces any subscription {@code id}. A refusal is an event, so call {@link #flush} after a request's starts. */
+    public synchronized void startSubscription(long id, long segmentId, long offset, long limitOffset) {
+        if (closed) {
+            return;
+        }
+        cancelSubscription(id);
+        int containerId = Routing.getContainerOfSegment(segmentId);
+        try {
+            chargeSubscription();
+            var subscription = new Subscription(id, containerId, getSession(containerId), limitOffset);
+            subscriptions.put(id, subscription);
+            subscription.session.subscribe(subscription, segmentId, offset);
+            subscription.session.setLimit(subscription, limitOffset);
+        } catch (RequestException failure) {
+            sink.addError(id, router.toError(containerId, failure));
+        }
+    }
+
+    /** Ignores an unknown {@code id}, and a limit that is not higher. */
+    public synchronized void raiseLimit(long id, long limitOffset) {
+        Subscription subscription = subscriptions.get(id);
+        if (subscription != null && limitOffset > subscription.limitOffset) {
+            subscription.limitOffset = limitOffset;
+            subscription.session.setLimit(subscription, limitOffset);
+        }
+    }
+
+    /** Ends a subscription without an event. Ignores an unknown {@code id}. */
+    public synchronized void cancelSubscription(long id) {
+        Subscription subscription = subscriptions.remove(id);
+        if (subscription != null) {
+            subscription.ended = true;
+            subscription.session.unsubscribe(subscription);
+        }
+    }
+
+    public synchronized void flush() {
+        try {
+            sink.flush();
+            scheduleWakeup();
+        } catch (RuntimeException defect) {
+            abort(defect);
+        }
+    }
+
+    /** Ends all subscriptions without events. Idempotent. */
+    public synchronized void close() {
+        closed = true;
+        subscriptions.values().forEach(subscription -> subscription.ended = true);
+        subscriptions.clear();
+        sessions.values().forEach(entry -> entry.session().close());
+        sessions.clear();
+    }
+
+    /** A defect of the transport must not stop the container on whose executor it occurs. */
+    private void abort(RuntimeException defect) {
+        LOG.error("Delivery of subscription events failed", defect);
+        close();
+        sink.abort(defect);
+    }
+
+    /** Includes the session that the subscription may open. */
+    @GuardedBy("this")
+    private void chargeSubscription() {
+        if (subscriptions.size() == MAX_SUBSCRIPTIONS) {
+            throw new RequestException(
+                    ErrorReason.INVALID_ARGUMENT, "a stream has at most " + MAX_SUBSCRIPTIONS + " subscriptions");
+        }
+        int missingCount = subscriptions.size() + sessions.size() + 2 - chargedItemCount;
+        if (missingCount > 0) {
+            if (!memory.tryChargeState((long) missingCount * ITEM_BYTES)) {
+                throw new RequestException(ErrorReason.OVERLOADED, memory.describeRefusal());
+            }
+            chargedItemCount += missingCount;
+        }
+    }
+
+    /** The session of an earlier instance is not closed: that instance fails its subscriptions as it terminates. */
+    @GuardedBy("this")
+    private TailSession<Subscription> getSession(int containerId) {
+        SegmentStore container = router.getContainer(containerId).withTenant(memory.getTenant());
+        ContainerSession current = sessions.get(containerId);
+        if (current == null || !current.container().equals(container)) {
+            current = new ContainerSession(container, container.openTailSession(listener));
+            sessions.put(containerId, current);
+        }
+        return current.session();
+    }
+
+    /** Ensures that {@code sendAccount} covers {@code bytes} in addition to the unsent data. */
+    @GuardedBy("this")
+    private boolean tryReserve(int bytes) {
+        long missingBytes = unsentBytes + bytes - sendAccount.getChargedBytes();
+        if (missingBytes <= 0) {
+            return true;
+        }
+        // The charge doubles up to a bound, so that a commit of many small events takes the budget's lock a few times.
+        long chargeBytes = Math.max(missingBytes, Math.min(unsentBytes, MAX_RESERVED_BYTES));
+        return memory.isClientBacklogged()
+                ? sendAccount.tryChargeSpare(chargeBytes)
+                : sendAccount.tryCharge(chargeBytes);
+    }
+
+    @GuardedBy("this")
+    private void scheduleWakeup() {
+        if (wakeupPending || closed) {
+            return;
+        }
+        if (unsentBytes > 0) {
+            wakeupPending = true;
+            sink.runWhenDrained(this::resumeSessions);
+        } else if (refusedBytes > 0) {
+            wakeupPending = true;
+            var _ = retryExecutor.schedule(RETRY_DELAY, this::resumeSessions);
+        }
+    }
+
+    /** Reserves memory for a refused event first, since its subscription may have to read it again from the store. */
+    private synchronized void resumeSessions() {
+        // Another container may have added events that it has not flushed yet.
+        flush();
+        wakeupPending = false;
+        if (unsentBytes > 0 && !sink.isDrained()) {
+            scheduleWakeup();
+            return;
+        }
+        unsentBytes = 0;
+        sendAccount.releaseAll();
+        if (!tryReserve(refusedBytes)) {
+            scheduleWakeup();
+            return;
+        }
+        refusedBytes = 0;
+        if (resumePending) {
+            resumePending = false;
+            sessions.values().forEach(entry -> entry.session().resume());
+        }
+    }
+
+    private final class Listener implements TailListener<Subscription> {
+        @Override
+        public boolean isReady() {
+            synchronized (SubscriptionStream.this) {
+                boolean ready = unsentBytes < MAX_BUFFERED_BYTES && refusedBytes == 0;
+                resumePending |= !ready;
+                return ready;
+            }
+        }
+
+        @Override
+        public boolean offerData(Subscription subscription, long offset, ByteBuf source, int index, int length) {
+            synchronized (SubscriptionStream.this) {
+                if (subscription.ended) {
+                    return false;
+                }
+                if (refusedBytes > 0 || unsentBytes >= MAX_UNSENT_BYTES || !tryReserve(length)) {
+                    refusedBytes = Math.max(refusedBytes, length);
+                    resumePending = true;
+                    flush();
+                    return false;
+                }
+                unsentBytes += length;
+                try {
+                    sink.addData(subscription.id, offset, source, index, length);
+                } catch (RuntimeException defect) {
+                    abort(defect);
+                }
+                return true;
+            }
+        }
+
+        @Override
+        public void onEndOfSegment(Subscription subscription, long length) {
+            endSubscription(subscription, () -> sink.addEndOfSegment(subscription.id, length));
+        }
+
+        @Override
+        public void onFailure(Subscription subscription, ContainerException failure) {
+            endSubscription(
+                    subscription,
+                    () -> sink.addError(subscription.id, router.toError(subscription.containerId, failure)));
+        }
+
+        @Override
+        public void flush() {
+            SubscriptionStream.this.flush();
+        }
+
+        private void endSubscription(Subscription subscription, Runnable addLastEvent) {
+            synchronized (SubscriptionStream.this) {
+                if (subscriptions.remove(subscription.id, subscription)) {
+                    try {
+                        addLastEvent.run();
+                    } catch (RuntimeException defect) {
+                        abort(defect);
+                    }
+                }
+            }
+        }
+    }
+}
