@@ -138,7 +138,7 @@ public final class SegmentQueries {
     }
 
     private <T> T readLinearizably(Function<Snapshot, T> query, Consumer<T> discardResult) {
-        CompletableFuture<Void> confirmation = confirmer.confirmOwnership();
+        CompletableFuture<Void> confirmation = confirmer.confirmRead();
         T result;
         try {
             result = state.read(query);

@@ -154,7 +154,8 @@ final class ReadAheadQueue {
             if (requests.isEmpty()) {
                 budget.acquireBlocking(tenant, chargedBytes, scheduler);
             } else if (offset + length - returnedOffset
-                            > Math.min(windowBytes, throttle.getAllowedFraction() * settings.maxReadAheadBytes())
+                            > Math.min(
+                                    windowBytes, (long) (throttle.getAllowedFraction() * settings.maxReadAheadBytes()))
                     || !budget.tryAcquire(tenant, chargedBytes, MemoryBudget.Urgency.SPECULATIVE)) {
                 return;
             }

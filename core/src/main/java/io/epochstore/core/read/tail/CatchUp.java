@@ -103,7 +103,7 @@ final class CatchUp {
             Rejections.checkReadable(segment, startOffset);
             return segment.toInfo();
         } catch (ContainerException rejection) {
-            services.context().getScheduler().await(services.confirmer().confirmOwnership());
+            services.context().getScheduler().await(services.confirmer().confirmRead());
             throw rejection;
         }
     }

@@ -3,55 +3,45 @@ package io.epochstore.core.state.epoch;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.runtime.Futures;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.OptionalLong;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Confirms that an epoch was still the latest after a request arrived. Thread-safe.
+ * Confirms that an epoch was still the latest after a request arrived. If it was not, the epoch stops instead. Thread-safe.
  *
  * <p>Either of two proofs suffices, provided that it <em>began</em> after the arrival:
  *
  * <ul>
- *   <li>A log slot has committed, with all earlier slots. A successor seals the log before it claims its epoch, so no slot
- *       whose first PUT follows the claim commits. A hedge or retry proves nothing, since the first PUT may have landed.
  *   <li>A probe finds no next epoch record.
+ *   <li>A log slot has committed, with all earlier slots. The log ends before a successor claims its epoch, so no slot whose
+ *       first PUT follows the claim commits. A hedge or retry proves nothing, since the first PUT may have landed.
  * </ul>
  *
- * <p>A probe is faster, and a commit costs no request. Concurrent requests to a steadily written log wait for a commit.
+ * <p>A probe is faster, and a commit costs no request. So only concurrent reads of a steadily written log omit the probe.
  */
 public final class OwnershipConfirmer {
-    /** Probes overlap, so that one slow GET does not delay every later request. */
-    private static final int MAX_CONCURRENT_PROBES = 2;
-
-    /** How long a request waits for a commit before it probes. Exceeds the longest commit interval. */
+    /** How long a read waits for a commit before it probes. Exceeds the longest commit interval. */
     private static final Duration COMMIT_TIMEOUT = Duration.ofMillis(300);
 
     /** After this many slots, each within {@link #COMMIT_TIMEOUT} of its predecessor, another one is expected. */
     private static final int STEADY_SLOT_COUNT = 8;
 
-    /**
-     * The requests that arrived between the starts of two proofs.
-     *
-     * @param firstSlot the lowest log slot that confirms them
-     * @param firstProbe the number of the first probe that confirms them
-     */
-    private record Batch(long firstSlot, long firstProbe, CompletableFuture<Void> confirmation) {}
+    /** Compared by identity. */
+ private static final class PendingRead extends CompletableFuture<Void> {}
 
-    private final EpochContext context;
+ private final EpochContext context;
+    private final OwnershipProber prober;
 
-    /** In arrival order. */
+    /** The unconfirmed reads in arrival order, each with the lowest log slot that confirms it. */
     @GuardedBy("this")
-    private final Deque<Batch> batches = new ArrayDeque<>();
+    private final SequencedMap<PendingRead, Long> firstSlotByRead = new LinkedHashMap<>();
 
     @GuardedBy("this")
     private long nextSlot;
-
-    @GuardedBy("this")
-    private long nextProbe;
 
     @GuardedBy("this")
     private long lastIssueNanos;
@@ -59,44 +49,62 @@ public final class OwnershipConfirmer {
     @GuardedBy("this")
     private long steadySlotCount;
 
+    /** Stands for all reads that wait for {@code nextSlot} without a probe. */
     @GuardedBy("this")
-    private int probeTaskCount;
-
-    @GuardedBy("this")
-    private boolean probeRequested;
+    private @Nullable PendingRead deferredReads;
 
     public OwnershipConfirmer(EpochContext context) {
         this.context = context;
+        this.prober = new OwnershipProber(context);
     }
 
-    /** Returns a future that completes once ownership is confirmed. If ownership is lost, the epoch stops instead. */
-    public synchronized CompletableFuture<Void> confirmOwnership() {
-        Batch batch = batches.peekLast();
-        boolean awaitsCommit = batch != null && steadySlotCount >= STEADY_SLOT_COUNT && hasRecentSlot();
-        if (batch == null || batch.firstSlot() != nextSlot || batch.firstProbe() != nextProbe) {
-            var confirmation = new CompletableFuture<Void>();
-            batch = new Batch(nextSlot, nextProbe, confirmation);
-            batches.addLast(batch);
-            if (awaitsCommit) {
-                var _ = context.executor().schedule(COMMIT_TIMEOUT, () -> requestProbe(confirmation));
-            }
+    /** Returns a future that completes once a probe has confirmed ownership. */
+    public CompletableFuture<Void> confirmOwnership() {
+        return prober.requestProbe();
+    }
+
+    /** Returns a future that completes once a commit or a probe has confirmed ownership. */
+    public synchronized CompletableFuture<Void> confirmRead() {
+        if (firstSlotByRead.isEmpty() || steadySlotCount < STEADY_SLOT_COUNT || !hasRecentSlot()) {
+            PendingRead read = addRead();
+            probeUnlessConfirmed(read);
+            return read;
         }
-        if (!awaitsCommit) {
-            requestProbe(batch.confirmation());
+        if (deferredReads == null) {
+            PendingRead reads = addRead();
+            deferredReads = reads;
+            var _ = context.executor().schedule(COMMIT_TIMEOUT, () -> probeUnlessConfirmed(reads));
         }
-        return batch.confirmation();
+        return deferredReads;
     }
 
     /** Must be called before the first PUT of the log slot {@code slot} to any bucket. */
     public synchronized void recordIssuedSlot(long slot) {
         nextSlot = slot + 1;
+        deferredReads = null;
         steadySlotCount = hasRecentSlot() ? steadySlotCount + 1 : 1;
         lastIssueNanos = context.environment().clock().nanoTime();
     }
 
     /** Records that {@code slot} and all earlier log slots have committed. */
     public void recordCommittedSlot(long slot) {
-        confirmBatches(batch -> batch.firstSlot() <= slot);
+        findConfirmedReads(slot).forEach(this::completeRead);
+    }
+
+    private synchronized List<PendingRead> findConfirmedReads(long slot) {
+        return firstSlotByRead.isEmpty()
+                ? List.of()
+                : firstSlotByRead.entrySet().stream()
+                        .takeWhile(entry -> entry.getValue() <= slot)
+                        .map(Map.Entry::getKey)
+                        .toList();
+    }
+
+    @GuardedBy("this")
+    private PendingRead addRead() {
+        var read = new PendingRead();
+        firstSlotByRead.put(read, nextSlot);
+        return read;
     }
 
     @GuardedBy("this")
@@ -104,47 +112,20 @@ public final class OwnershipConfirmer {
         return context.environment().clock().nanoTime() - lastIssueNanos < COMMIT_TIMEOUT.toNanos();
     }
 
-    private synchronized void requestProbe(CompletableFuture<Void> confirmation) {
-        if (confirmation.isDone() || probeRequested) {
-            return;
+    private synchronized void probeUnlessConfirmed(PendingRead read) {
+        if (read.equals(deferredReads)) {
+            // A later read must not share this probe.
+            deferredReads = null;
         }
-        probeRequested = true;
-        if (probeTaskCount < MAX_CONCURRENT_PROBES) {
-            probeTaskCount++;
-            context.startTask("confirm-ownership", this::runProbes);
-        }
-    }
-
-    private void runProbes() {
-        for (OptionalLong next = startProbe(); next.isPresent(); next = startProbe()) {
-            long probe = next.getAsLong();
-            // Absence cannot be verified, so two GETs must agree. One wrong 404 then permits no stale read.
-            CompletableFuture<Void> second =
-                    context.getScheduler().forkAction("confirm-ownership", context::throwIfSuperseded);
-            Futures.addCallback(second, _ -> {}, context.failureHandler());
-            context.throwIfSuperseded();
-            context.getScheduler().await(second);
-            confirmBatches(batch -> batch.firstProbe() <= probe);
+        if (!read.isDone()) {
+            Futures.addCallback(prober.requestProbe(), _ -> completeRead(read), context.failureHandler());
         }
     }
 
-    /** Returns the number of the requested probe, or empty if the calling task must end. */
-    private synchronized OptionalLong startProbe() {
-        if (!probeRequested) {
-            probeTaskCount--;
-            return OptionalLong.empty();
+    private void completeRead(PendingRead read) {
+        synchronized (this) {
+            firstSlotByRead.remove(read);
         }
-        probeRequested = false;
-        return OptionalLong.of(nextProbe++);
-    }
-
-    private void confirmBatches(Predicate<Batch> isConfirmed) {
-        for (Batch batch = pollBatch(isConfirmed); batch != null; batch = pollBatch(isConfirmed)) {
-            batch.confirmation().complete(null);
-        }
-    }
-
-    private synchronized @Nullable Batch pollBatch(Predicate<Batch> isConfirmed) {
-        return !batches.isEmpty() && isConfirmed.test(batches.getFirst()) ? batches.removeFirst() : null;
+        read.complete(null);
     }
 }
