@@ -31,9 +31,9 @@ public final class OwnershipConfirmer {
     private static final int STEADY_SLOT_COUNT = 8;
 
     /** Compared by identity. */
- private static final class PendingRead extends CompletableFuture<Void> {}
+    private static final class PendingRead extends CompletableFuture<Void> {}
 
- private final EpochContext context;
+    private final EpochContext context;
     private final OwnershipProber prober;
 
     /** The unconfirmed reads in arrival order, each with the lowest log slot that confirms it. */
