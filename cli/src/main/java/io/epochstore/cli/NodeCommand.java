@@ -145,8 +145,7 @@ final class NodeCommand implements Callable<Integer> {
                 S3Stores stores = S3Stores.open(storeUris, environment, eventLoops, allocator, nodeId)) {
             ClusterRecord cluster = buckets.verifyBuckets(stores, environment);
             pretouched.join();
-            Node node = Node.start(
-                    config, cluster, buckets.addHedging(stores.getBuckets(), environment), eventLoops, allocator);
+            Node node = Node.start(config, cluster, stores.getBuckets(), eventLoops, allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
             Thread.startVirtualThread(() -> warnUntilAdmitted(node));
@@ -185,7 +184,7 @@ final class NodeCommand implements Callable<Integer> {
                 security.createListenerSecurity(identity),
                 security.createZooKeeperSecurity(identity, listener),
                 new ListenerLimits(maxConnections, maxStreamsPerConnection),
-                containers.createConfig());
+                containers.createConfig().withHedgeDelay(buckets.getHedgeDelay()));
     }
 
     private static @Nullable HostAndPort parseAddress(@Nullable String text) {

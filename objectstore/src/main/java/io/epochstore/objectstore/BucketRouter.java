@@ -38,6 +38,11 @@ public final class BucketRouter implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<Void> acquireCreatePermit(String key) {
+        return getBucket(key).acquireCreatePermit(key);
+    }
+
+    @Override
     public CreateResult create(String key, ByteBuf content) {
         return getBucket(key).create(key, content);
     }

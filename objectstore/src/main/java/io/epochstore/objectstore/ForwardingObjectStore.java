@@ -4,12 +4,13 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The base of a decorator, which overrides only the methods that it changes.
  *
- * <p>The interface's default methods, such as {@link #createAsync}, are not forwarded. They call this store's own
+ * <p>The default methods that make a request, such as {@link #createAsync}, are not forwarded. They call this store's own
  * blocking methods, so no request bypasses a decorator.
  */
 public abstract class ForwardingObjectStore implements ObjectStore {
@@ -17,6 +18,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
 
     protected ForwardingObjectStore(ObjectStore delegate) {
         this.delegate = delegate;
+    }
+
+    @Override
+    public CompletableFuture<Void> acquireCreatePermit(String key) {
+        return delegate.acquireCreatePermit(key);
     }
 
     @Override

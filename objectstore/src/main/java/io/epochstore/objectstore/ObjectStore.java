@@ -41,6 +41,15 @@ public interface ObjectStore {
     }
 
     /**
+     * Completes when a create in the bucket of {@code key} would be sent without waiting, and is already complete if that
+     * is now. A log keeps its chunk open until then, so that a store that accepts few PUTs gets larger ones. The permit
+     * pays for the caller's next create, and needs no release.
+     */
+    default CompletableFuture<Void> acquireCreatePermit(String key) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /**
      * Reads the part of {@code range} that the object contains, or returns empty if {@code key} is absent. The result
      * is shorter than {@code range} only if the object ends first. The caller closes the result.
      */

@@ -2,10 +2,10 @@ package io.epochstore.objectstore;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.runtime.Backoff;
 import io.epochstore.runtime.Environment;
 import java.time.Duration;
 import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,14 +20,25 @@ public record RetryPolicy(long maxAttempts, Duration initialDelay, Duration maxD
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RetryPolicy.class);
     private static final int ATTEMPTS_BEFORE_WARNING = 10;
+    private static final int MAX_DOUBLINGS = 20;
 
     public RetryPolicy {
         checkArgument(maxAttempts >= 1, "maxAttempts must be positive: %s", maxAttempts);
     }
 
+    public boolean isUnlimited() {
+        return maxAttempts == Long.MAX_VALUE;
+    }
+
+    /** Returns the backoff after {@code failureCount} failures, which doubles with each and has a jitter of one half. */
+    public long computeDelayNanos(long failureCount, RandomGenerator random) {
+        long ceilingNanos =
+                Math.min(maxDelay.toNanos(), initialDelay.toNanos() << Math.min(failureCount - 1, MAX_DOUBLINGS));
+        return random.nextLong(ceilingNanos / 2, ceilingNanos + 1);
+    }
+
     /** Calls {@code request} with attempt numbers from 1, until it succeeds or may not be retried. Blocks. */
     public <T> T callWithRetries(Environment environment, LongFunction<T> request) {
-        var backoff = new Backoff(initialDelay, maxDelay, environment.random());
         for (long attempt = 1; ; attempt++) {
             try {
                 return request.apply(attempt);
@@ -38,7 +49,7 @@ public record RetryPolicy(long maxAttempts, Duration initialDelay, Duration maxD
                 if (attempt == ATTEMPTS_BEFORE_WARNING) {
                     LOGGER.warn("Still retrying after {} attempts: {}", attempt, failure.getMessage());
                 }
-                environment.scheduler().sleep(backoff.nextDelay());
+                environment.scheduler().sleep(Duration.ofNanos(computeDelayNanos(attempt, environment.random())));
             }
         }
     }

@@ -3,9 +3,6 @@ package io.epochstore.cli.config;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.format.layout.ClusterRecord;
-import io.epochstore.objectstore.HedgePolicy;
-import io.epochstore.objectstore.HedgingObjectStore;
-import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.runtime.Environment;
@@ -32,7 +29,7 @@ public final class BucketOptions {
             paramLabel = "DURATION",
             converter = Quantities.DurationConverter.class,
             description =
-                    "Repeat a log write or small store request that has taken this long; by default, 500 ms and four times the recent mean.")
+                    "Repeat a log write or small store request that has taken this long; by default, three times the recent median.")
     private @Nullable Duration hedgeDelay;
 
     /** Returns the cluster record, or throws if a node must not serve from {@code stores}. Blocks. */
@@ -50,12 +47,8 @@ public final class BucketOptions {
         return cluster;
     }
 
-    public List<ObjectStore> addHedging(List<ObjectStore> buckets, Environment environment) {
-        Duration delay = hedgeDelay;
-        HedgePolicy policy = delay == null ? HedgePolicy.OUTLIERS : HedgePolicy.ofFixedDelay(delay);
-        return buckets.stream()
-                .<ObjectStore>map(bucket -> new HedgingObjectStore(bucket, environment, policy))
-                .toList();
+    public @Nullable Duration getHedgeDelay() {
+        return hedgeDelay;
     }
 
     private List<String> inspectStore(S3Stores stores) {

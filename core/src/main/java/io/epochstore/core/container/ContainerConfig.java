@@ -9,11 +9,14 @@ import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.read.range.ReadSettings;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.core.write.commit.CommitSettings;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every threshold of a node's containers. None affects the stored format, so owners may differ.
  *
  * @param journalRecordsPerEpoch the journal length at which an owner hands the container to itself
+ * @param hedgeDelay replaces the delay that follows the store's measured latency
  */
 public record ContainerConfig(
         MemorySettings memory,
@@ -23,7 +26,8 @@ public record ContainerConfig(
         ReadSettings read,
         CompactionSettings compaction,
         GcSettings gc,
-        int journalRecordsPerEpoch) {
+        int journalRecordsPerEpoch,
+        @Nullable Duration hedgeDelay) {
     /** Leaves room for the records that are written while the handoff is prepared. */
     private static final int MAX_JOURNAL_RECORDS_PER_EPOCH = Format.MAX_JOURNAL_RECORDS - 96;
 
@@ -35,7 +39,8 @@ public record ContainerConfig(
             ReadSettings.DEFAULT,
             CompactionSettings.DEFAULT,
             GcSettings.DEFAULT,
-            MAX_JOURNAL_RECORDS_PER_EPOCH);
+            MAX_JOURNAL_RECORDS_PER_EPOCH,
+            null);
 
     public ContainerConfig {
         checkArgument(
@@ -48,34 +53,47 @@ public record ContainerConfig(
     }
 
     public ContainerConfig withMemory(MemorySettings newMemory) {
-        return new ContainerConfig(newMemory, commit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch);
+        return new ContainerConfig(
+                newMemory, commit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch, hedgeDelay);
     }
 
     public ContainerConfig withCommit(CommitSettings newCommit) {
-        return new ContainerConfig(memory, newCommit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch);
+        return new ContainerConfig(
+                memory, newCommit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch, hedgeDelay);
     }
 
     public ContainerConfig withCheckpoint(CheckpointSettings newCheckpoint) {
-        return new ContainerConfig(memory, commit, newCheckpoint, table, read, compaction, gc, journalRecordsPerEpoch);
+        return new ContainerConfig(
+                memory, commit, newCheckpoint, table, read, compaction, gc, journalRecordsPerEpoch, hedgeDelay);
     }
 
     public ContainerConfig withTable(TableSettings newTable) {
-        return new ContainerConfig(memory, commit, checkpoint, newTable, read, compaction, gc, journalRecordsPerEpoch);
+        return new ContainerConfig(
+                memory, commit, checkpoint, newTable, read, compaction, gc, journalRecordsPerEpoch, hedgeDelay);
     }
 
     public ContainerConfig withRead(ReadSettings newRead) {
-        return new ContainerConfig(memory, commit, checkpoint, table, newRead, compaction, gc, journalRecordsPerEpoch);
+        return new ContainerConfig(
+                memory, commit, checkpoint, table, newRead, compaction, gc, journalRecordsPerEpoch, hedgeDelay);
     }
 
     public ContainerConfig withCompaction(CompactionSettings newCompaction) {
-        return new ContainerConfig(memory, commit, checkpoint, table, read, newCompaction, gc, journalRecordsPerEpoch);
+        return new ContainerConfig(
+                memory, commit, checkpoint, table, read, newCompaction, gc, journalRecordsPerEpoch, hedgeDelay);
     }
 
     public ContainerConfig withGc(GcSettings newGc) {
-        return new ContainerConfig(memory, commit, checkpoint, table, read, compaction, newGc, journalRecordsPerEpoch);
+        return new ContainerConfig(
+                memory, commit, checkpoint, table, read, compaction, newGc, journalRecordsPerEpoch, hedgeDelay);
     }
 
     public ContainerConfig withJournalRecordsPerEpoch(int newJournalRecordsPerEpoch) {
-        return new ContainerConfig(memory, commit, checkpoint, table, read, compaction, gc, newJournalRecordsPerEpoch);
+        return new ContainerConfig(
+                memory, commit, checkpoint, table, read, compaction, gc, newJournalRecordsPerEpoch, hedgeDelay);
+    }
+
+    public ContainerConfig withHedgeDelay(@Nullable Duration newHedgeDelay) {
+        return new ContainerConfig(
+                memory, commit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch, newHedgeDelay);
     }
 }

@@ -14,7 +14,6 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.table.BlockCache;
-import io.epochstore.core.maintenance.gc.DeletionPacer;
 import io.epochstore.core.read.range.ReadAheadThrottle;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.EpochRecord;
@@ -23,6 +22,7 @@ import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitActivity;
 import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.scheduler.StoreSchedulers;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
@@ -49,7 +49,7 @@ public final class ContainerRuntime implements ContainerFactory {
     /**
      * Creates a runtime. Makes no request.
      *
-     * @param buckets each makes one attempt per request; each container adds retries that end when it stops
+     * @param buckets each makes one attempt per request
      */
     public ContainerRuntime(
             Environment environment,
@@ -85,7 +85,7 @@ public final class ContainerRuntime implements ContainerFactory {
                 new RowCacheBudget(memory.rowCacheBytes()),
                 MemoryBudget.createStandalone(memory.tableWriteBytes()),
                 new TakeoverBudget(memory.takeoverBytes()),
-                new DeletionPacer(environment.clock()),
+                new StoreSchedulers(buckets::getBucket, environment, config.hedgeDelay()),
                 new CommitActivity(environment.clock()));
     }
 

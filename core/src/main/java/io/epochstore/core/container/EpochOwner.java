@@ -122,9 +122,13 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
 
     /** Returns whether further commands would soon wait for a publication, and hold the node's memory meanwhile. */
     private boolean needsPublication() {
-        return checkpointer.isSaturated()
-                || state.getSnapshot().log().size() > MAX_BLOCKED_LOG_FRACTION * commitSettings.maxLiveLogChunks()
-                || state.getLogBytes() > MAX_BLOCKED_LOG_FRACTION * commitSettings.maxLiveLogBytes();
+        return checkpointer.isSaturated() || getLiveLogFraction() > MAX_BLOCKED_LOG_FRACTION;
+    }
+
+    private double getLiveLogFraction() {
+        return Math.max(
+                (double) state.getSnapshot().log().size() / commitSettings.maxLiveLogChunks(),
+                (double) state.getLogBytes() / commitSettings.maxLiveLogBytes());
     }
 
     <T> CompletableFuture<T> startQuery(Function<SegmentQueries, T> query) {
@@ -197,6 +201,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         background.onCommitted(chunk);
         load.recordCommit(chunk.getHeader());
         checkpointer.addChunk(chunk);
+        scope.getSessions().updatePromotion(getLiveLogFraction(), appendMemory.getBudget());
         checkpointUnderPressure();
         commands.processQueue();
     }

@@ -14,8 +14,9 @@ import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.state.epoch.DamageRegistry;
-import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.BucketRouter;
+import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.TaskScope;
 import java.time.Duration;
@@ -36,7 +37,7 @@ final class EpochScope {
     private final String nodeId;
     private final TaskScope tasks;
     private final Environment environment;
-    private final ScopedObjectStore requests;
+    private final EpochSessions sessions;
     private final DamageRegistry damage;
     private final ContainerStore store;
     private final TableStore tableStore;
@@ -48,11 +49,11 @@ final class EpochScope {
 
     EpochScope(NodeResources node, int containerId, long loadBytesPerSecond) {
         nodeId = node.nodeId();
-        tasks = new TaskScope(node.environment().scheduler());
+        tasks = new TaskScope(RequestTag.propagateThrough(node.environment().scheduler()));
         environment = node.environment().withScheduler(tasks);
-        requests = new ScopedObjectStore(node.store(), tasks, node.deletionPacer());
+        sessions = new EpochSessions(node.schedulers());
         damage = new DamageRegistry(containerId, environment.clock());
-        var objects = new RetryingObjectStore(requests, environment, RetryPolicy.UNLIMITED);
+        var objects = new BucketRouter(node.buckets(), sessions::getSession, tasks);
         store = new ContainerStore(
                 new OwnerObjectStore(objects),
                 node.buckets(),
@@ -84,6 +85,10 @@ final class EpochScope {
         return damage;
     }
 
+    EpochSessions getSessions() {
+        return sessions;
+    }
+
     TableStore getTableStore() {
         return tableStore;
     }
@@ -112,8 +117,8 @@ final class EpochScope {
                             Duration.ofNanos(environment.clock().nanoTime() - startNanos),
                             takeover.getSealDuration(),
                             takeover.getClaimDuration(),
-                            requests.getRequestCount(),
-                            requests.getListRequestCount()));
+                            sessions.getAttemptCount(),
+                            sessions.getListAttemptCount()));
         });
     }
 
@@ -148,6 +153,7 @@ final class EpochScope {
     }
 
     void cancel() {
+        sessions.close();
         tasks.cancel();
         takeoverAccount.close();
     }
@@ -157,7 +163,7 @@ final class EpochScope {
         CompletableFuture<?> previous = latestTakeoverStep;
         CompletableFuture<T> result = tasks.fork(name, () -> {
             tasks.awaitCompletion(previous);
-            return step.get();
+            return RequestClass.TAKEOVER.call(step);
         });
         // The result itself would keep the inherited log headers on the heap for the whole epoch.
         latestTakeoverStep = result.thenRun(() -> {});

@@ -3,12 +3,12 @@ package io.epochstore.core.container;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.table.BlockCache;
-import io.epochstore.core.maintenance.gc.DeletionPacer;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitActivity;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.scheduler.StoreSchedulers;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.UUID;
@@ -34,5 +34,5 @@ record NodeResources(
         RowCacheBudget rowCacheBudget,
         MemoryBudget tableWriteBudget,
         TakeoverBudget takeoverBudget,
-        DeletionPacer deletionPacer,
+        StoreSchedulers schedulers,
         CommitActivity commitActivity) {}

@@ -26,6 +26,12 @@ final class OwnerObjectStore extends ForwardingObjectStore {
         return delegate.createAsync(key, content, scheduler);
     }
 
+    /** Not translated, so that the caller can cancel the request. */
+    @Override
+    public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
+        return delegate.readAsync(key, range, scheduler);
+    }
+
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
         try {

@@ -93,9 +93,7 @@ class AuditTest {
             first.close();
             var release = new CompletableFuture<Void>();
             cluster.store.setFaultInjector(request ->
-                    request.operation() == Operation.CREATE && request.key().contains("/pack/")
-                            ? new StoreFault.HoldResponse(release)
-                            : new StoreFault.None());
+                    request.key().contains("/pack/") ? new StoreFault.HoldResponse(release) : new StoreFault.None());
             Container second = cluster.openContainer("b");
             cluster.append(second, writer.newAppend(2, "two"));
             cluster.sleepMillis(2000);

@@ -69,6 +69,7 @@ final class RandomConfig {
                         Duration.ofSeconds(30),
                         List.of(choices.drawDuration(200, 2000), Duration.ofSeconds(10), Duration.ofMinutes(1)),
                         choices.drawDuration(500, 4000)),
-                choices.drawMagnitude(24, 400));
+                choices.drawMagnitude(24, 400),
+                null);
     }
 }

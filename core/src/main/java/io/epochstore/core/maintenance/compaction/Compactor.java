@@ -8,6 +8,7 @@ import io.epochstore.core.maintenance.compaction.CompactionPlanner.Mode;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
 import io.epochstore.core.write.checkpoint.DurableVersion;
+import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Parallel;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
@@ -50,7 +51,7 @@ public final class Compactor {
         this.context = context;
         this.settings = settings;
         this.rewriter = new BatchRewriter(context, allocator, memoryBudget);
-        this.loop = new MaintenanceLoop("compaction", context);
+        this.loop = new MaintenanceLoop("compaction", RequestClass.COMPACTION, context);
     }
 
     /** Starts the periodic rounds, which end with the environment's scheduler. */

@@ -37,7 +37,6 @@ public final class Collector {
 
     private final MaintenanceContext context;
     private final GcSettings settings;
-    private final PacedDeleter deleter;
     private final MaintenanceLoop loop;
     private final AtomicLong collectedCount = new AtomicLong();
     private volatile GarbageBacklog backlog = GarbageBacklog.EMPTY;
@@ -57,10 +56,9 @@ public final class Collector {
         FULL
     }
 
-    public Collector(MaintenanceContext context, GcSettings settings, DeletionPacer pacer) {
+    public Collector(MaintenanceContext context, GcSettings settings) {
         this.context = context;
         this.settings = settings;
-        this.deleter = new PacedDeleter(context, pacer);
         this.loop = new MaintenanceLoop("collection", context);
     }
 
@@ -155,10 +153,11 @@ public final class Collector {
                         DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, settings.batchSize()));
         confirmMarks(batch.version());
         boolean hasMoreRows = batch.rows().size() == settings.batchSize();
-        PacedDeleter.Outcome outcome = deleter.deleteKeys(batch.formatKeys());
+        DeletionOutcome outcome = DeletionOutcome.deleteKeys(context, batch.formatKeys());
         Optional<ObjectStoreException> failure = outcome.failure();
-        boolean full = !outcome.complete() || hasMoreRows || batch.journalKeys().size() == maxJournalKeys;
-        if (outcome.complete()) {
+        boolean full =
+                !outcome.isComplete() || hasMoreRows || batch.journalKeys().size() == maxJournalKeys;
+        if (outcome.isComplete()) {
             nextSequence = hasMoreRows ? batch.rows().getLast().sequence() + 1 : 0;
         }
         DeletionBatch deleted = batch.retainKeys(outcome.deletedKeys());

@@ -7,6 +7,7 @@ import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.write.checkpoint.Transaction;
 import io.epochstore.core.write.checkpoint.Urgency;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Backoff;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
@@ -35,6 +36,7 @@ public final class MaintenanceLoop {
     private static final int MAX_WAITING_REQUESTS = 64;
 
     private final String name;
+    private final RequestClass requestClass;
     private final MaintenanceContext context;
     private final Scheduler scheduler;
 
@@ -47,6 +49,11 @@ public final class MaintenanceLoop {
     private boolean hasCommitted;
 
     public MaintenanceLoop(String name, MaintenanceContext context) {
+        this(name, RequestClass.MAINTENANCE, context);
+    }
+
+    public MaintenanceLoop(String name, RequestClass requestClass, MaintenanceContext context) {
+        this.requestClass = requestClass;
         this.name = name;
         this.context = context;
         this.scheduler = context.getScheduler();
@@ -56,16 +63,18 @@ public final class MaintenanceLoop {
 
     /** Starts the task. {@code pass} returns the delay until its next call; if it throws, it is retried with backoff. */
     public void start(Supplier<Duration> pass) {
-        scheduler.start(name, () -> {
-            Duration delay = START_DELAY;
-            while (true) {
-                scheduler.awaitCompletion(getRequestArrival(), delay);
-                for (Runnable request = pollRequest(); request != null; request = pollRequest()) {
-                    request.run();
-                }
-                delay = runPass(pass);
-            }
-        });
+        scheduler.start(
+                name,
+                () -> requestClass.run(() -> {
+                    Duration delay = START_DELAY;
+                    while (true) {
+                        scheduler.awaitCompletion(getRequestArrival(), delay);
+                        for (Runnable request = pollRequest(); request != null; request = pollRequest()) {
+                            request.run();
+                        }
+                        delay = runPass(pass);
+                    }
+                }));
     }
 
     /** Runs {@code action} between two passes, blocks until it ends, and throws what it throws. */

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
-import io.epochstore.objectstore.HedgePolicy;
-import io.epochstore.objectstore.HedgingObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.scheduler.StoreScheduler;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.StoreRequest.Operation;
 import io.netty.buffer.ByteBuf;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-class HedgingObjectStoreTest {
+class RequestHedgingTest {
     private static final Duration STALL = Duration.ofMinutes(1);
 
     private final Simulation simulation = new Simulation(1);
@@ -49,10 +49,11 @@ class HedgingObjectStoreTest {
 
     @ParameterizedTest
     @EnumSource(names = {"CREATE", "READ"})
-    void failedHedgeDoesNotFailTheRequest(Operation operation) {
+    void failedHedgesDoNotFailTheRequest(Operation operation) {
         stallOriginal(operation, new StoreFault.Fail(Kind.TRANSIENT));
+
         assertThat(createAndRead()).isGreaterThan(STALL);
-        assertThat(store.getRequestCount(operation)).isEqualTo(2);
+        assertThat(store.getRequestCount(operation)).isEqualTo(1 + RetryPolicy.BOUNDED.maxAttempts());
     }
 
     @Test
@@ -63,7 +64,7 @@ class HedgingObjectStoreTest {
     }
 
     @Test
-    void requestFailsWhenBothAttemptsFail() {
+    void requestFailsWhenAllAttemptsFail() {
         store.setLatencyModel(_ -> Duration.ofSeconds(5));
         store.setFaultInjector(request ->
                 request.operation() == Operation.CREATE ? new StoreFault.Fail(Kind.TRANSIENT) : new StoreFault.None());
@@ -74,7 +75,9 @@ class HedgingObjectStoreTest {
             content.release();
         });
 
-        assertThat(store.getRequestCount(Operation.CREATE)).isEqualTo(2);
+        // Up to three copies are in flight when the last permitted attempt fails.
+        long maxAttempts = RetryPolicy.BOUNDED.maxAttempts();
+        assertThat(store.getRequestCount(Operation.CREATE)).isBetween(maxAttempts, maxAttempts + 3);
     }
 
     @Test
@@ -100,7 +103,7 @@ class HedgingObjectStoreTest {
             content.release();
         });
 
-        assertThat(store.getRequestCount(Operation.CREATE)).isEqualTo(12);
+        assertThat(store.getRequestCount(Operation.CREATE)).isEqualTo(13);
     }
 
     private void stallOriginal(Operation operation, StoreFault hedgeFault) {
@@ -128,8 +131,8 @@ class HedgingObjectStoreTest {
         var allocator = new TrackingAllocator();
         var duration = new AtomicReference<Duration>();
         simulation.run(environment -> {
-            var client = new HedgingObjectStore(
-                    store.connect("client", environment, allocator), environment, HedgePolicy.OUTLIERS);
+            var client = StoreScheduler.openStandaloneSession(
+                    store.connect("client", environment, allocator), environment, RetryPolicy.BOUNDED);
             requests.sendRequests(client, environment.scheduler(), allocator);
             duration.set(simulation.getElapsedTime());
             environment.scheduler().sleep(STALL.multipliedBy(2));

@@ -1,0 +1,79 @@
+package io.epochstore.core.container;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.objectstore.scheduler.StoreSchedulers;
+import io.epochstore.objectstore.scheduler.StoreSession;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One epoch's session in each bucket that it has used. Thread-safe. */
+final class EpochSessions {
+    private static final double PROMOTION_LOG_FRACTION = 0.625;
+    private static final double PROMOTION_FREE_FRACTION = 0.2;
+
+    private final StoreSchedulers schedulers;
+
+    @GuardedBy("this")
+    private final Map<Integer, StoreSession> sessions = new TreeMap<>();
+
+    @GuardedBy("this")
+    private boolean checkpointsPromoted;
+
+    @GuardedBy("this")
+    private boolean closed;
+
+    EpochSessions(StoreSchedulers schedulers) {
+        this.schedulers = schedulers;
+    }
+
+    synchronized StoreSession getSession(int bucketIndex) {
+        StoreSession session = sessions.get(bucketIndex);
+        if (session == null) {
+            session = schedulers.getScheduler(bucketIndex).openSession(RetryPolicy.UNLIMITED);
+            session.setPromoted(RequestClass.CHECKPOINT, checkpointsPromoted);
+            if (closed) {
+                session.close();
+            }
+            sessions.put(bucketIndex, session);
+        }
+        return session;
+    }
+
+    /** Promotes checkpoints while appends are about to wait for them. Confined to the container's executor. */
+    void updatePromotion(double liveLogFraction, MemoryBudget appendBudget) {
+        boolean promoted = liveLogFraction > PROMOTION_LOG_FRACTION
+                || appendBudget.getFreeBytes() < PROMOTION_FREE_FRACTION * appendBudget.getEffectiveCapacityBytes();
+        synchronized (this) {
+            if (checkpointsPromoted == promoted) {
+                return;
+            }
+            checkpointsPromoted = promoted;
+        }
+        copySessions().forEach(session -> session.setPromoted(RequestClass.CHECKPOINT, promoted));
+    }
+
+    long getAttemptCount() {
+        return copySessions().stream().mapToLong(StoreSession::getAttemptCount).sum();
+    }
+
+    long getListAttemptCount() {
+        return copySessions().stream()
+                .mapToLong(StoreSession::getListAttemptCount)
+                .sum();
+    }
+
+    void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        copySessions().forEach(StoreSession::close);
+    }
+
+    private synchronized List<StoreSession> copySessions() {
+        return List.copyOf(sessions.values());
+    }
+}

@@ -1,0 +1,9 @@
+package io.epochstore.objectstore.scheduler;
+
+/**
+ * One transmission of a request, which holds a connection until it ends.
+ *
+ * @param requestClass the class that is charged for it
+ * @param mayHaveExecuted see {@link Request#sendAttempt}
+ */
+record Attempt<T>(Request<T> request, RequestClass requestClass, long startNanos, boolean mayHaveExecuted) {}

@@ -1,0 +1,122 @@
+package io.epochstore.objectstore.scheduler;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException.Kind;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** How much may be sent to one bucket: connections, bytes in flight, request rates and keys per DELETE. Not thread-safe. */
+final class BucketLimits {
+    /** A failure after this long counts as a timeout. A DELETE grows only while it is faster. */
+    private static final long SLOW_ATTEMPT_NANOS = 5_000_000_000L;
+
+    /** One DELETE takes the tokens of at most this period, during which log PUTs may have to wait. */
+    private static final double DELETE_SECONDS = 0.025;
+
+    private final IntSupplier maxConnections;
+    private final Multiset<RequestClass> inFlight = EnumMultiset.create(RequestClass.class);
+    private final TransferLimit transfers;
+
+    /** Amazon S3 limits writes separately from reads. */
+    private final RateLimit writeRate;
+
+    /** Follows throttled reads. It covers writes too, so that reads yield to them if the store has one limit for both. */
+    private final RateLimit totalRate;
+
+    private int maxDeleteKeys = ObjectStore.MAX_DELETE_KEYS;
+
+    BucketLimits(IntSupplier maxConnections, long nowNanos) {
+        this.maxConnections = maxConnections;
+        this.transfers = new TransferLimit(nowNanos);
+        this.writeRate = new RateLimit(nowNanos);
+        this.totalRate = new RateLimit(nowNanos);
+    }
+
+    StoreScheduler.Load getLoad(int queuedCount) {
+        return new StoreScheduler.Load(inFlight.size(), queuedCount, getWriteRate(), transfers.getLimitBytes());
+    }
+
+    int getMaxDeleteKeys() {
+        return (int) Math.clamp(getWriteRate() * DELETE_SECONDS, 1, maxDeleteKeys);
+    }
+
+    private double getWriteRate() {
+        return Math.min(writeRate.getRate(), totalRate.getRate());
+    }
+
+    void refillTokens(long nowNanos, boolean clientsWait) {
+        writeRate.refillTokens(nowNanos, clientsWait);
+        totalRate.refillTokens(nowNanos, clientsWait);
+    }
+
+    /** Returns the time until an exhausted rate has a token, or {@link Long#MAX_VALUE} if none is exhausted. */
+    long getRefillDelayNanos() {
+        return Math.min(writeRate.getRefillDelayNanos(), totalRate.getRefillDelayNanos());
+    }
+
+    /** Appends that are {@code withinShare} may borrow tokens, since background work takes every spare one. */
+    boolean canStart(Request<?> request, boolean withinShare) {
+        boolean mayBorrow = withinShare && request.getEffectiveClass() == RequestClass.APPEND;
+        return totalRate.hasToken(mayBorrow)
+                && (!request.isWrite() || writeRate.hasToken(mayBorrow))
+                && hasCapacity(request);
+    }
+
+    /** Returns whether the limits on connections and bytes allow {@code request}. */
+    boolean hasCapacity(Request<?> request) {
+        RequestClass requestClass = request.getEffectiveClass();
+        int heldCount = inFlight.count(requestClass);
+        return heldCount < requestClass.connectionMultiple * (maxConnections.getAsInt() - inFlight.size())
+                && (heldCount == 0 || !requestClass.isDeferrable() || transfers.hasCapacity(request.sizeBytes));
+    }
+
+    void takeTokens(Request<?> request) {
+        if (request instanceof Request.Delete delete) {
+            delete.truncateKeys(getMaxDeleteKeys());
+        }
+        totalRate.takeTokens(request.getCost());
+        if (request.isWrite()) {
+            writeRate.takeTokens(request.getCost());
+        }
+    }
+
+    void addAttempt(Attempt<?> attempt) {
+        inFlight.add(attempt.requestClass());
+        if (attempt.requestClass().isDeferrable()) {
+            transfers.addBytes(attempt.request().sizeBytes);
+        }
+    }
+
+    /** Releases what {@code attempt} held, and adapts the limits to its {@code failure}, which is null after a success. */
+    void removeAttempt(Attempt<?> attempt, @Nullable Kind failure, long nowNanos) {
+        Request<?> request = attempt.request();
+        long startNanos = attempt.startNanos();
+        inFlight.remove(attempt.requestClass());
+        if (attempt.requestClass().isDeferrable()) {
+            transfers.removeBytes(request.sizeBytes, startNanos, nowNanos);
+        } else if (failure == null && request.isLogPut() && !attempt.mayHaveExecuted()) {
+            transfers.recordLogPut(request.sizeBytes, startNanos, nowNanos);
+        }
+
+        boolean throttled = failure == Kind.THROTTLED;
+        if (totalRate.recordResponse(startNanos, nowNanos, request.getCost(), throttled && !request.isWrite())) {
+            writeRate.discardMeasurement();
+        } else if (request.isWrite()) {
+            writeRate.recordResponse(startNanos, nowNanos, request.getCost(), throttled);
+        }
+
+        if (request instanceof Request.Delete) {
+            adaptDeleteSize(request.getCost(), failure, nowNanos - startNanos >= SLOW_ATTEMPT_NANOS);
+        }
+    }
+
+    private void adaptDeleteSize(int keyCount, @Nullable Kind failure, boolean slow) {
+        if (slow && failure == Kind.TRANSIENT) {
+            maxDeleteKeys = Math.clamp(keyCount / 4, 1, maxDeleteKeys);
+        } else if (!slow && failure == null) {
+            maxDeleteKeys = Math.clamp(keyCount + keyCount / 2 + 1L, maxDeleteKeys, ObjectStore.MAX_DELETE_KEYS);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.epochstore.objectstore.scheduler;
+
+import java.time.Duration;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a slow request gets another copy. Not thread-safe.
+ *
+ * <p>The delay is a multiple of the median latency of similar requests, so a store that is slow for all of them gets no
+ * copies. Copies are paid from budgets that only answers fill, and appends and takeovers have one of their own.
+ */
+final class HedgePolicy {
+    private static final int MEDIAN_MULTIPLE = 3;
+
+    /** The delay of an urgent request before any latency is known. */
+    private static final long INITIAL_DELAY_NANOS = 250_000_000;
+
+    /** The cost of a request besides its content, so that a budget also bounds the number of small copies. */
+    private static final long REQUEST_COST_BYTES = 128 << 10;
+
+    /** Size class n has the requests below 16 KiB times 4^n. */
+    private static final int SIZE_CLASS_COUNT = 7;
+
+    private final Budget urgent = new Budget(4, Duration.ofMillis(75), Long.MAX_VALUE, 0.35, 8 << 20);
+    private final Budget ordinary = new Budget(2, Duration.ofMillis(500), 2 << 20, 0.05, 4 << 20);
+    private final MovingMedian[] latencies = new MovingMedian[2 * SIZE_CLASS_COUNT];
+    private final @Nullable Duration fixedDelay;
+
+    HedgePolicy(@Nullable Duration fixedDelay) {
+        this.fixedDelay = fixedDelay;
+        Arrays.setAll(latencies, _ -> new MovingMedian());
+    }
+
+    /** Returns whether {@code request} may have another copy besides those in flight. */
+    boolean allowsCopy(Request<?> request) {
+        Budget budget = getBudget(request);
+        return isHedgeable(request)
+                && request.inFlightCount < budget.maxCopies
+                && request.sizeBytes <= budget.maxSizeBytes;
+    }
+
+    long getDelayNanos(Request<?> request) {
+        if (fixedDelay != null) {
+            return fixedDelay.toNanos();
+        }
+        MovingMedian latency = getLatency(request);
+        return Math.max(
+                getBudget(request).minDelayNanos,
+                latency.sampleCount == 0 ? INITIAL_DELAY_NANOS : MEDIAN_MULTIPLE * latency.median);
+    }
+
+    /** The balance may become negative, so that a request of any size can be hedged. */
+    boolean tryPayForCopy(Request<?> request) {
+        Budget budget = getBudget(request);
+        if (budget.balanceBytes <= 0) {
+            return false;
+        }
+        budget.balanceBytes -= REQUEST_COST_BYTES + request.sizeBytes;
+        return true;
+    }
+
+    void recordAnswer(Attempt<?> attempt, long nowNanos) {
+        Request<?> request = attempt.request();
+        if (isHedgeable(request) && !attempt.mayHaveExecuted()) {
+            getLatency(request).addSample(nowNanos - attempt.startNanos());
+            Budget budget = getBudget(request);
+            long earnedBytes = (long) (budget.copyFraction * (REQUEST_COST_BYTES + request.sizeBytes));
+            budget.balanceBytes = Math.min(budget.maxBalanceBytes, budget.balanceBytes + earnedBytes);
+        }
+    }
+
+    private static boolean isHedgeable(Request<?> request) {
+        return request instanceof Request.Create || request instanceof Request.Read;
+    }
+
+    private Budget getBudget(Request<?> request) {
+        RequestClass requestClass = request.tag.requestClass();
+        return requestClass == RequestClass.APPEND || requestClass == RequestClass.TAKEOVER ? urgent : ordinary;
+    }
+
+    private MovingMedian getLatency(Request<?> request) {
+        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(request.sizeBytes >> 14);
+        int sizeClass = Math.min(SIZE_CLASS_COUNT - 1, (bitCount + 1) / 2);
+        return latencies[(request.isWrite() ? SIZE_CLASS_COUNT : 0) + sizeClass];
+    }
+
+    private static final class Budget {
+        final int maxCopies;
+        final long minDelayNanos;
+        final long maxSizeBytes;
+        final double copyFraction;
+        final long maxBalanceBytes;
+        long balanceBytes;
+
+        Budget(int maxCopies, Duration minDelay, long maxSizeBytes, double copyFraction, long maxBalanceBytes) {
+            this.maxCopies = maxCopies;
+            this.minDelayNanos = minDelay.toNanos();
+            this.maxSizeBytes = maxSizeBytes;
+            this.copyFraction = copyFraction;
+            this.maxBalanceBytes = maxBalanceBytes;
+            this.balanceBytes = maxBalanceBytes;
+        }
+    }
+
+    /** The median of the latest samples. */
+    private static final class MovingMedian {
+        private static final int WINDOW_SAMPLES = 32;
+        private static final int UPDATE_INTERVAL_SAMPLES = 8;
+
+        private final long[] samples = new long[WINDOW_SAMPLES];
+        long sampleCount;
+        long median;
+
+        void addSample(long sample) {
+            samples[(int) (sampleCount++ % WINDOW_SAMPLES)] = sample;
+            if (sampleCount < UPDATE_INTERVAL_SAMPLES || sampleCount % UPDATE_INTERVAL_SAMPLES == 0) {
+                long[] sorted = Arrays.copyOf(samples, (int) Math.min(sampleCount, WINDOW_SAMPLES));
+                Arrays.sort(sorted);
+                median = sorted[(sorted.length - 1) / 2];
+            }
+        }
+    }
+}

@@ -1,0 +1,230 @@
+package io.epochstore.objectstore.scheduler;
+
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.ListPage;
+import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of a {@link StoreSession}, and the future of its result. It takes one or more attempts.
+ *
+ * <p>The scheduler's lock guards the mutable fields.
+ */
+abstract sealed class Request<T> extends CompletableFuture<T> {
+    /** What the next attempt waits for. */
+    enum State {
+        /** Its turn in the {@link RequestQueue}. */
+        QUEUED,
+        /** {@link #deadlineNanos}, at which a backoff or a hedge delay ends. */
+        DELAYED,
+        /** The failure of an attempt in flight. */
+        SENT,
+        /** There is no next attempt. */
+        FINISHED
+    }
+
+    final StoreSession session;
+    final RequestTag tag;
+
+    /** The bytes to transfer, or 0 if unknown. */
+    final long sizeBytes;
+
+    State state = State.SENT;
+    long sequence;
+    long submitNanos;
+    long deadlineNanos;
+    int inFlightCount;
+    int failureCount;
+    int transientFailureCount;
+
+    private Request(StoreSession session, RequestTag tag, long sizeBytes) {
+        this.session = session;
+        this.tag = tag;
+        this.sizeBytes = sizeBytes;
+    }
+
+    /** Ends the retries and hedges. Attempts in flight may still take effect. */
+    @Override
+    public final boolean cancel(boolean mayInterruptIfRunning) {
+        session.scheduler.finishRequest(this);
+        return super.cancel(mayInterruptIfRunning);
+    }
+
+    /** Returns the class in which the next attempt competes. */
+    final RequestClass getEffectiveClass() {
+        return session.promotedClasses.contains(tag.requestClass()) ? RequestClass.PROMOTED : tag.requestClass();
+    }
+
+    /** Returns whether the store counts this request against its limit for writes. */
+    final boolean isWrite() {
+        return !(this instanceof Read || this instanceof Listing);
+    }
+
+    final boolean isLogPut() {
+        return this instanceof Create && tag.requestClass() == RequestClass.APPEND;
+    }
+
+    /** Returns the number of requests as which the store counts one attempt. */
+    int getCost() {
+        return 1;
+    }
+
+    /**
+     * Starts one attempt. Does not block.
+     *
+     * @param mayHaveExecuted whether an earlier attempt is likely to have reached the store
+     */
+    abstract CompletableFuture<T> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean mayHaveExecuted);
+
+    /** Releases a result that the caller does not receive. */
+    void discardResult(T result) {}
+
+    /** Called once, when no attempt is in flight or will start. */
+    void releaseContent() {}
+
+    static final class Create extends Request<CreateResult> {
+        private final String key;
+        private final ByteBuf content;
+
+        Create(StoreSession session, String key, ByteBuf content) {
+            super(session, RequestTag.getCurrent(), content.readableBytes());
+            this.key = key;
+            this.content = content.retain();
+        }
+
+        /**
+         * Probes before it repeats an upload. A server that finds the key present may reset the connection on every
+         * attempt. MinIO locks a key during an upload, so each stalled copy would delay a successor's seal further.
+         */
+        @Override
+        CompletableFuture<CreateResult> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean mayHaveExecuted) {
+            if (!mayHaveExecuted) {
+                return bucket.createAsync(key, content, scheduler);
+            }
+            return bucket.readAsync(key, ByteRange.of(0, 1), scheduler)
+                    .exceptionallyCompose(Create::ignoreRefusal)
+                    .thenCompose(firstByte -> {
+                        if (firstByte.isPresent()) {
+                            firstByte.get().close();
+                            return completedFuture(CreateResult.ALREADY_EXISTS);
+                        }
+                        return isDone() || session.closed
+                                ? failedFuture(new CancellationException("the create of " + key + " has ended"))
+                                : bucket.createAsync(key, content, scheduler);
+                    });
+        }
+
+        /** A refused probe must not fail a create that the store may accept. */
+        private static CompletableFuture<Optional<ObjectContent>> ignoreRefusal(Throwable failure) {
+            return Futures.unwrap(failure) instanceof ObjectStoreException cause && !cause.isRetryable()
+                    ? completedFuture(Optional.empty())
+                    : failedFuture(failure);
+        }
+
+        @Override
+        void releaseContent() {
+            content.release();
+        }
+    }
+
+    static final class Read extends Request<Optional<ObjectContent>> {
+        private final String key;
+        private final ByteRange range;
+
+        Read(StoreSession session, String key, ByteRange range) {
+            // Bulk data is read by range. A whole object is normally a small record.
+            super(
+                    session,
+                    RequestTag.getCurrent(),
+                    range instanceof ByteRange.All
+                            ? 0
+                            : range.getEndOffset(Long.MAX_VALUE) - range.getStartOffset(Long.MAX_VALUE));
+            this.key = key;
+            this.range = range;
+        }
+
+        @Override
+        CompletableFuture<Optional<ObjectContent>> sendAttempt(
+                ObjectStore bucket, Scheduler scheduler, boolean mayHaveExecuted) {
+            return bucket.readAsync(key, range, scheduler);
+        }
+
+        @Override
+        void discardResult(Optional<ObjectContent> result) {
+            result.ifPresent(ObjectContent::close);
+        }
+    }
+
+    static final class Delete extends Request<DeleteResult> {
+        private final List<String> keys;
+        private int keyCount;
+
+        Delete(StoreSession session, List<String> keys) {
+            super(session, RequestTag.getCurrent(), 0);
+            this.keys = keys;
+            this.keyCount = keys.size();
+        }
+
+        /** Omits the keys after the first {@code maxKeyCount} from the attempt and from its result. */
+        void truncateKeys(int maxKeyCount) {
+            keyCount = Math.min(keyCount, maxKeyCount);
+        }
+
+        List<String> getOmittedKeys() {
+            return keys.subList(keyCount, keys.size());
+        }
+
+        List<String> getSentKeys() {
+            return keys.subList(0, keyCount);
+        }
+
+        @Override
+        int getCost() {
+            return keyCount;
+        }
+
+        @Override
+        CompletableFuture<DeleteResult> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean mayHaveExecuted) {
+            return scheduler.fork("delete", () -> bucket.delete(getSentKeys()));
+        }
+    }
+
+    static final class Listing extends Request<ListPage> {
+        private final String prefix;
+        private final @Nullable String cursor;
+
+        Listing(StoreSession session, String prefix, @Nullable String cursor) {
+            super(session, RequestTag.getCurrent(), 0);
+            this.prefix = prefix;
+            this.cursor = cursor;
+        }
+
+        @Override
+        CompletableFuture<ListPage> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean mayHaveExecuted) {
+            return scheduler.fork("list", () -> bucket.list(prefix, cursor));
+        }
+    }
+
+    /** Waits and pays like a log PUT, but sends nothing. See {@link ObjectStore#acquireCreatePermit}. */
+    static final class Permit extends Request<Void> {
+        Permit(StoreSession session) {
+            super(session, RequestTag.DEFAULT, 0);
+        }
+
+        @Override
+        CompletableFuture<Void> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean mayHaveExecuted) {
+            return completedFuture(null);
+        }
+    }
+}

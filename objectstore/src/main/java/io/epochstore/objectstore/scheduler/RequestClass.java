@@ -1,0 +1,51 @@
+package io.epochstore.objectstore.scheduler;
+
+import java.util.function.Supplier;
+
+/** The purpose of a store request, in order of priority. A task selects it with {@link #call} or a {@link RequestTag}. */
+public enum RequestClass {
+    /** Log PUTs, and whatever else an append waits for. The class of a task without a tag. */
+    APPEND(6, 64),
+    /** The requests of a class that {@link StoreSession#setPromoted} has promoted. */
+    PROMOTED(6, 4),
+    TAKEOVER(4, 8),
+    CHECKPOINT(1.5, 2),
+    /** Queries and small reads. */
+    QUERY(1.5, 2),
+    /** Catch-up and replay. */
+    BULK_READ(1, 2),
+    COMPACTION(0.5, 0.5),
+    /** Collection, retention and the audit. */
+    MAINTENANCE(0.25, 0.5);
+
+    /** The share of a limited request rate, relative to the other classes that wait. */
+    final double weight;
+
+    /** The class may hold this multiple of the free connections, so it always leaves some, and always gets some. */
+    final double connectionMultiple;
+
+    RequestClass(double weight, double connectionMultiple) {
+        this.weight = weight;
+        this.connectionMultiple = connectionMultiple;
+    }
+
+    /** Like {@link RequestTag#call}, without a tenant. */
+    public <T> T call(Supplier<T> action) {
+        return new RequestTag(this, RequestTag.NO_TENANT).call(action);
+    }
+
+    /** Like {@link RequestTag#run}, without a tenant. */
+    public void run(Runnable action) {
+        new RequestTag(this, RequestTag.NO_TENANT).run(action);
+    }
+
+    /** Returns whether no client waits for this class. */
+    boolean isBackground() {
+        return compareTo(COMPACTION) >= 0;
+    }
+
+    /** Returns whether no append depends on this class, so that {@link TransferLimit} may delay it. */
+    boolean isDeferrable() {
+        return compareTo(CHECKPOINT) > 0;
+    }
+}

@@ -1,0 +1,171 @@
+package io.epochstore.objectstore.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order in which waiting requests are sent. Not thread-safe.
+ *
+ * <p>Classes are served by deficit round robin, and within a round by priority. Within a class, tenants take turns; within
+ * a tenant, sessions do; and a session's oldest request is first. Reads and writes queue separately, since the store may
+ * limit only one of them.
+ */
+final class RequestQueue {
+    /** The credit that appends can save up, so that the log PUTs of one tick leave together. */
+    private static final double MAX_APPEND_CREDIT = 32;
+
+    private static final Comparator<Request<?>> OLDEST_FIRST = Comparator.comparingLong(request -> request.sequence);
+
+    private final Map<RequestClass, ClassQueue> readQueues = new EnumMap<>(RequestClass.class);
+    private final Map<RequestClass, ClassQueue> writeQueues = new EnumMap<>(RequestClass.class);
+    private final List<ClassQueue> queuesByPriority = new ArrayList<>();
+    private int requestCount;
+    private int backgroundCount;
+
+    RequestQueue() {
+        for (RequestClass requestClass : RequestClass.values()) {
+            for (Map<RequestClass, ClassQueue> queues : List.of(readQueues, writeQueues)) {
+                queuesByPriority.add(queues.computeIfAbsent(requestClass, ClassQueue::new));
+            }
+        }
+    }
+
+    int getRequestCount() {
+        return requestCount;
+    }
+
+    boolean hasForegroundRequests() {
+        return requestCount > backgroundCount;
+    }
+
+    void addRequest(Request<?> request) {
+        getQueue(request).addRequest(request);
+        requestCount++;
+        backgroundCount += request.getEffectiveClass().isBackground() ? 1 : 0;
+    }
+
+    /** Removes {@code request}, whose effective class must be the one with which it was added. */
+    void removeRequest(Request<?> request) {
+        getQueue(request).removeRequest(request);
+        requestCount--;
+        backgroundCount -= request.getEffectiveClass().isBackground() ? 1 : 0;
+    }
+
+    /** Charges the class of {@code request} for an attempt, and ends the turn of its tenant and session. */
+    void chargeRequest(Request<?> request) {
+        ClassQueue queue = getQueue(request);
+        queue.credit -= request.getCost();
+        queue.endTurn(request);
+    }
+
+    /** Returns the next request that {@code limits} allow, without removing it. */
+    @Nullable
+    Request<?> selectRequest(BucketLimits limits) {
+        while (requestCount > 0) {
+            boolean readsNeedCredit = false;
+            boolean writesNeedCredit = false;
+            for (ClassQueue queue : queuesByPriority) {
+                Request<?> request = queue.peekRequest();
+                if (request != null && limits.canStart(request, queue.credit > 0)) {
+                    if (queue.credit > 0) {
+                        return request;
+                    }
+                    readsNeedCredit |= !request.isWrite();
+                    writesNeedCredit |= request.isWrite();
+                }
+            }
+            if (readsNeedCredit) {
+                readQueues.values().forEach(ClassQueue::startRound);
+            }
+            if (writesNeedCredit) {
+                writeQueues.values().forEach(ClassQueue::startRound);
+            } else if (!readsNeedCredit) {
+                break;
+            }
+        }
+        return null;
+    }
+
+    private ClassQueue getQueue(Request<?> request) {
+        return requireNonNull((request.isWrite() ? writeQueues : readQueues).get(request.getEffectiveClass()));
+    }
+
+    /** The reads or the writes of one class. */
+    private static final class ClassQueue {
+        private final double weight;
+        private final double maxCredit;
+        private final SequencedMap<String, SequencedMap<StoreSession, NavigableSet<Request<?>>>> tenants =
+                new LinkedHashMap<>();
+
+        /** Served last, since a new log chunk cannot commit before those that are already encoded. */
+        private final SequencedSet<Request<?>> permits = new LinkedHashSet<>();
+
+        private double credit;
+
+        ClassQueue(RequestClass requestClass) {
+            weight = requestClass.weight;
+            maxCredit = requestClass == RequestClass.APPEND ? MAX_APPEND_CREDIT : weight;
+        }
+
+        void startRound() {
+            credit = Math.min(maxCredit, credit + weight);
+        }
+
+        @Nullable
+        Request<?> peekRequest() {
+            if (tenants.isEmpty()) {
+                return permits.isEmpty() ? null : permits.getFirst();
+            }
+            return tenants.firstEntry().getValue().firstEntry().getValue().first();
+        }
+
+        void addRequest(Request<?> request) {
+            if (request instanceof Request.Permit) {
+                permits.add(request);
+            } else {
+                tenants.computeIfAbsent(request.tag.tenant(), _ -> new LinkedHashMap<>())
+                        .computeIfAbsent(request.session, _ -> new TreeSet<>(OLDEST_FIRST))
+                        .add(request);
+            }
+        }
+
+        void removeRequest(Request<?> request) {
+            if (request instanceof Request.Permit) {
+                permits.remove(request);
+                return;
+            }
+            var sessions = requireNonNull(tenants.get(request.tag.tenant()));
+            var requests = requireNonNull(sessions.get(request.session));
+            requests.remove(request);
+            if (requests.isEmpty()) {
+                sessions.remove(request.session);
+            }
+            if (sessions.isEmpty()) {
+                tenants.remove(request.tag.tenant());
+            }
+        }
+
+        void endTurn(Request<?> request) {
+            var sessions = tenants.get(request.tag.tenant());
+            if (sessions != null) {
+                tenants.putLast(request.tag.tenant(), sessions);
+                var requests = sessions.get(request.session);
+                if (requests != null) {
+                    sessions.putLast(request.session, requests);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,403 @@
+package io.epochstore.objectstore.scheduler;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.ObjectStoreException.Kind;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.scheduler.Request.State;
+import io.epochstore.runtime.Cancellable;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.SerialExecutor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends all requests of one process to one bucket. Thread-safe.
+ *
+ * <p>{@link BucketLimits} decides how much is sent, {@link RequestQueue} in which order, and {@link HedgePolicy} when a
+ * slow request gets a copy. Retries and copies pass the same queue and limits as first attempts.
+ *
+ * <p>While nothing waits, a request is sent by its caller's thread and completed by the transport's. One timer serves all
+ * backoffs, hedge delays and rates. The bucket and the callers' callbacks are never called under the lock.
+ */
+public final class StoreScheduler {
+    /** The connections of one process. With its health probes, it stays below 512. */
+    public static final int MAX_CONNECTIONS = 448;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(StoreScheduler.class);
+
+    private static final int FAILURES_BEFORE_PROBING = 2;
+    private static final int FAILURES_BEFORE_WARNING = 10;
+
+    /** The failures of an append's request that are retried without a backoff. */
+    private static final int IMMEDIATE_RETRY_COUNT = 3;
+
+    /** The backoff of an append's request extends an outage by at most its length divided by this. */
+    private static final int OUTAGE_DIVISOR = 4;
+
+    private static final long MIN_TIMER_DELAY_NANOS = 2_000_000;
+
+    /**
+     * The current use of a bucket.
+     *
+     * @param maxWritesPerSecond infinite unless the store has throttled recently
+     * @param maxTransferBytes the limit on the bytes in flight of readers and compaction
+     */
+    public record Load(int inFlightCount, int queuedCount, double maxWritesPerSecond, long maxTransferBytes) {}
+
+    private final ObjectStore bucket;
+    private final Environment environment;
+    private final SerialExecutor timerExecutor;
+
+    @GuardedBy("this")
+    private final RequestQueue queue = new RequestQueue();
+
+    @GuardedBy("this")
+    private final NavigableSet<Request<?>> delayed =
+            new TreeSet<>(Comparator.<Request<?>>comparingLong(request -> request.deadlineNanos)
+                    .thenComparingLong(request -> request.sequence));
+
+    @GuardedBy("this")
+    private final BucketLimits limits;
+
+    @GuardedBy("this")
+    private final HedgePolicy hedges;
+
+    @GuardedBy("this")
+    private long nextSequence;
+
+    /** Whether a thread is in {@link #dispatchRequests}. An attempt that fails at once would otherwise recurse. */
+    @GuardedBy("this")
+    private boolean dispatching;
+
+    @GuardedBy("this")
+    private @Nullable Cancellable timer;
+
+    @GuardedBy("this")
+    private long timerDeadlineNanos;
+
+    /**
+     * Creates a scheduler. It has nothing to close.
+     *
+     * @param bucket makes one attempt for each call
+     * @param environment its scheduler must not be cancellable, since a cancelled read would leak its result
+     * @param hedgeDelay replaces the delay that follows the measured latency
+     */
+    public StoreScheduler(
+            ObjectStore bucket, Environment environment, IntSupplier maxConnections, @Nullable Duration hedgeDelay) {
+        this.bucket = bucket;
+        this.environment = environment;
+        this.timerExecutor = environment.scheduler().newSerialExecutor();
+        this.limits = new BucketLimits(maxConnections, environment.clock().nanoTime());
+        this.hedges = new HedgePolicy(hedgeDelay);
+    }
+
+    /** Returns the only session of a new scheduler, for a caller that shares {@code bucket} with no container. */
+    public static StoreSession openStandaloneSession(ObjectStore bucket, Environment environment, RetryPolicy retries) {
+        return new StoreScheduler(bucket, environment, () -> MAX_CONNECTIONS, null).openSession(retries);
+    }
+
+    /** Returns a view of the bucket that gets an equal share of each class, such as that of one container. */
+    public StoreSession openSession(RetryPolicy retries) {
+        return new StoreSession(this, bucket, environment, retries);
+    }
+
+    public synchronized Load getLoad() {
+        limits.refillTokens(environment.clock().nanoTime(), queue.hasForegroundRequests());
+        return limits.getLoad(queue.getRequestCount());
+    }
+
+    synchronized int getMaxDeleteKeys() {
+        return limits.getMaxDeleteKeys();
+    }
+
+    /** Sends {@code request} if the limits allow it and nothing waits, and otherwise queues it. Does not block. */
+    <T> Request<T> submitRequest(Request<T> request) {
+        Runnable nextStep;
+        synchronized (this) {
+            nextStep = admitRequest(request, environment.clock().nanoTime());
+        }
+        nextStep.run();
+        return request;
+    }
+
+    /** Returns what remains to be done outside the lock. */
+    @GuardedBy("this")
+    private Runnable admitRequest(Request<?> request, long nowNanos) {
+        StoreSession session = request.session;
+        if (session.closed) {
+            finishRequest(request);
+            return () -> request.completeExceptionally(newClosedException());
+        }
+        request.sequence = nextSequence++;
+        request.submitNanos = nowNanos;
+        session.requests.add(request);
+        if (session.hasPermit
+                && (request.isLogPut() || request instanceof Request.Permit)
+                && limits.hasCapacity(request)) {
+            session.hasPermit = false;
+            return startAttempt(request, nowNanos);
+        }
+        limits.refillTokens(nowNanos, queue.hasForegroundRequests());
+        if (queue.getRequestCount() == 0 && limits.canStart(request, true)) {
+            limits.takeTokens(request);
+            return startAttempt(request, nowNanos);
+        }
+        setState(request, State.QUEUED);
+        return this::dispatchRequests;
+    }
+
+    /** Sends queued requests until the limits allow no more. */
+    private void dispatchRequests() {
+        for (Runnable send = pollAttempt(false); send != null; send = pollAttempt(true)) {
+            send.run();
+        }
+    }
+
+    private synchronized @Nullable Runnable pollAttempt(boolean isDispatcher) {
+        if (!isDispatcher && (dispatching || queue.getRequestCount() == 0)) {
+            return null;
+        }
+        long nowNanos = environment.clock().nanoTime();
+        limits.refillTokens(nowNanos, queue.hasForegroundRequests());
+        Request<?> request = queue.selectRequest(limits);
+        dispatching = request != null;
+        if (request == null) {
+            long delayNanos = limits.getRefillDelayNanos();
+            if (queue.getRequestCount() > 0 && delayNanos != Long.MAX_VALUE) {
+                startTimer(nowNanos, delayNanos);
+            }
+            return null;
+        }
+        limits.takeTokens(request);
+        queue.chargeRequest(request);
+        return startAttempt(request, nowNanos);
+    }
+
+    /** Accounts for an attempt whose tokens are paid, and returns the action that sends it. */
+    @GuardedBy("this")
+    private <T> Runnable startAttempt(Request<T> request, long nowNanos) {
+        if (request instanceof Request.Permit permit) {
+            request.session.hasPermit = true;
+            finishRequest(request);
+            return () -> permit.complete(null);
+        }
+        boolean mayHaveExecuted = request.inFlightCount > 0 || request.transientFailureCount >= FAILURES_BEFORE_PROBING;
+        var attempt = new Attempt<>(request, request.getEffectiveClass(), nowNanos, mayHaveExecuted);
+        limits.addAttempt(attempt);
+        request.inFlightCount++;
+        request.session.countAttempt(request);
+        if (hedges.allowsCopy(request)) {
+            delayRequest(request, nowNanos, hedges.getDelayNanos(request));
+        } else {
+            setState(request, State.SENT);
+        }
+        return () -> sendAttempt(attempt);
+    }
+
+    private <T> void sendAttempt(Attempt<T> attempt) {
+        try {
+            Futures.addCallback(
+                    attempt.request().sendAttempt(bucket, environment.scheduler(), attempt.mayHaveExecuted()),
+                    result -> onAnswer(attempt, result),
+                    failure -> onFailure(attempt, failure));
+        } catch (RuntimeException | Error failure) {
+            onFailure(attempt, failure);
+        }
+    }
+
+    private <T> void onAnswer(Attempt<T> attempt, T result) {
+        Request<T> request = attempt.request();
+        boolean throttled = result instanceof DeleteResult deletion
+                && deletion.failures().stream().anyMatch(failure -> failure.kind() == Kind.THROTTLED);
+        synchronized (this) {
+            long nowNanos = environment.clock().nanoTime();
+            hedges.recordAnswer(attempt, nowNanos);
+            finishRequest(request);
+            endAttempt(attempt, throttled ? Kind.THROTTLED : null, nowNanos);
+        }
+        if (!request.complete(result)) {
+            request.discardResult(result);
+        }
+        dispatchRequests();
+    }
+
+    private void onFailure(Attempt<?> attempt, Throwable failure) {
+        Throwable finalFailure = recordFailure(attempt, failure);
+        if (finalFailure != null) {
+            attempt.request().completeExceptionally(finalFailure);
+        }
+        dispatchRequests();
+    }
+
+    /** Schedules the next attempt, or else returns the request's failure unless another copy may still answer. */
+    private synchronized @Nullable Throwable recordFailure(Attempt<?> attempt, Throwable failure) {
+        Request<?> request = attempt.request();
+        long nowNanos = environment.clock().nanoTime();
+        Kind kind = failure instanceof ObjectStoreException storeFailure ? storeFailure.getKind() : Kind.REJECTED;
+        endAttempt(attempt, kind, nowNanos);
+        if (request.state == State.FINISHED) {
+            return null;
+        }
+        request.failureCount++;
+        request.transientFailureCount += kind == Kind.TRANSIENT ? 1 : 0;
+        boolean retryable = kind != Kind.REJECTED
+                && !(request instanceof Request.Delete)
+                && request.failureCount < request.session.retries.maxAttempts();
+        if (retryable && !request.session.closed) {
+            if (request.failureCount == FAILURES_BEFORE_WARNING) {
+                LOGGER.warn("Still retrying after {} attempts: {}", request.failureCount, failure.getMessage());
+            }
+            scheduleRetry(request, nowNanos);
+            return null;
+        }
+        if (request.inFlightCount > 0) {
+            setState(request, State.SENT);
+            return null;
+        }
+        finishRequest(request);
+        return retryable ? newClosedException() : failure;
+    }
+
+    @GuardedBy("this")
+    private void scheduleRetry(Request<?> request, long nowNanos) {
+        RetryPolicy retries = request.session.retries;
+        long delayNanos = retries.computeDelayNanos(request.failureCount, environment.random());
+        // Faster retries would shorten the outage that a limited number of attempts survives.
+        if (request.tag.requestClass() != RequestClass.APPEND || !retries.isUnlimited()) {
+            delayRequest(request, nowNanos, delayNanos);
+        } else if (request.failureCount <= IMMEDIATE_RETRY_COUNT) {
+            queueNextAttempt(request, nowNanos);
+        } else {
+            long outageNanos = nowNanos - request.submitNanos;
+            long maxDelayNanos = retries.initialDelay().toNanos() + outageNanos / OUTAGE_DIVISOR;
+            delayRequest(request, nowNanos, Math.min(delayNanos, maxDelayNanos));
+        }
+    }
+
+    @GuardedBy("this")
+    private void queueNextAttempt(Request<?> request, long nowNanos) {
+        if (request.inFlightCount == 0 || hedges.tryPayForCopy(request)) {
+            setState(request, State.QUEUED);
+        } else {
+            delayRequest(request, nowNanos, Math.max(hedges.getDelayNanos(request), nowNanos - request.submitNanos));
+        }
+    }
+
+    @GuardedBy("this")
+    private void endAttempt(Attempt<?> attempt, @Nullable Kind failure, long nowNanos) {
+        Request<?> request = attempt.request();
+        limits.removeAttempt(attempt, failure, nowNanos);
+        if (--request.inFlightCount == 0 && request.state == State.FINISHED) {
+            request.releaseContent();
+        }
+    }
+
+    /** Starts no further attempt of {@code request}. Idempotent. */
+    synchronized void finishRequest(Request<?> request) {
+        if (request.state != State.FINISHED) {
+            setState(request, State.FINISHED);
+            request.session.requests.remove(request);
+            if (request.inFlightCount == 0) {
+                request.releaseContent();
+            }
+        }
+    }
+
+    @GuardedBy("this")
+    private void setState(Request<?> request, State state) {
+        if (request.state == State.QUEUED) {
+            queue.removeRequest(request);
+        } else if (request.state == State.DELAYED) {
+            delayed.remove(request);
+        }
+        request.state = state;
+        if (state == State.QUEUED) {
+            queue.addRequest(request);
+        }
+    }
+
+    @GuardedBy("this")
+    private void delayRequest(Request<?> request, long nowNanos, long delayNanos) {
+        setState(request, State.DELAYED);
+        request.deadlineNanos = nowNanos + delayNanos;
+        delayed.add(request);
+        startTimer(nowNanos, delayNanos);
+    }
+
+    /** Makes the timer expire within about {@code delayNanos}. An answer leaves it running, which costs less. */
+    @GuardedBy("this")
+    private void startTimer(long nowNanos, long delayNanos) {
+        long deadlineNanos = nowNanos + Math.max(delayNanos, MIN_TIMER_DELAY_NANOS);
+        if (timer != null) {
+            if (timerDeadlineNanos - deadlineNanos <= 0) {
+                return;
+            }
+            timer.cancel();
+        }
+        timerDeadlineNanos = deadlineNanos;
+        timer = timerExecutor.schedule(Duration.ofNanos(deadlineNanos - nowNanos), this::onTimer);
+    }
+
+    private void onTimer() {
+        synchronized (this) {
+            long nowNanos = environment.clock().nanoTime();
+            timer = null;
+            while (!delayed.isEmpty() && delayed.first().deadlineNanos - nowNanos <= 0) {
+                queueNextAttempt(delayed.first(), nowNanos);
+            }
+            if (!delayed.isEmpty()) {
+                startTimer(nowNanos, delayed.first().deadlineNanos - nowNanos);
+            }
+        }
+        dispatchRequests();
+    }
+
+    synchronized void setPromoted(StoreSession session, RequestClass requestClass, boolean promoted) {
+        if (session.promotedClasses.contains(requestClass) == promoted) {
+            return;
+        }
+        List<Request<?>> queued = session.requests.stream()
+                .filter(request -> request.state == State.QUEUED && request.tag.requestClass() == requestClass)
+                .toList();
+        queued.forEach(queue::removeRequest);
+        if (promoted) {
+            session.promotedClasses.add(requestClass);
+        } else {
+            session.promotedClasses.remove(requestClass);
+        }
+        queued.forEach(queue::addRequest);
+    }
+
+    void closeSession(StoreSession session) {
+        List<Request<?>> unsent = new ArrayList<>();
+        synchronized (this) {
+            session.closed = true;
+            for (Request<?> request : List.copyOf(session.requests)) {
+                if (request.inFlightCount == 0) {
+                    finishRequest(request);
+                    unsent.add(request);
+                } else {
+                    setState(request, State.SENT);
+                }
+            }
+        }
+        unsent.forEach(request -> request.completeExceptionally(newClosedException()));
+    }
+
+    private static CancellationException newClosedException() {
+        return new CancellationException("the store session is closed");
+    }
+}

@@ -1,0 +1,118 @@
+package io.epochstore.objectstore.scheduler;
+
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.ForwardingObjectStore;
+import io.epochstore.objectstore.ListPage;
+import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One caller's view of a bucket through its {@link StoreScheduler}. Requests have the calling task's {@link RequestTag}.
+ * Thread-safe.
+ *
+ * <p>Creates, reads and listings are repeated until their outcome is definite, or their future is cancelled. So {@link
+ * CreateResult#ALREADY_EXISTS} may refer to the caller's own object, and a copy of a create may execute after the call has
+ * returned. The session retains the content until then: the caller may release it at any time, but must not change it.
+ */
+public final class StoreSession extends ForwardingObjectStore {
+    final StoreScheduler scheduler;
+    final RetryPolicy retries;
+
+    // Changed only under the scheduler's lock.
+    final Set<Request<?>> requests = new LinkedHashSet<>();
+    final Set<RequestClass> promotedClasses = EnumSet.noneOf(RequestClass.class);
+    boolean hasPermit;
+    volatile boolean closed;
+
+    private final Environment environment;
+    private final AtomicLong attemptCount = new AtomicLong();
+    private final AtomicLong listAttemptCount = new AtomicLong();
+
+    StoreSession(StoreScheduler scheduler, ObjectStore bucket, Environment environment, RetryPolicy retries) {
+        super(bucket);
+        this.scheduler = scheduler;
+        this.environment = environment;
+        this.retries = retries;
+    }
+
+    @Override
+    public CompletableFuture<Void> acquireCreatePermit(String key) {
+        return scheduler.submitRequest(new Request.Permit(this));
+    }
+
+    @Override
+    public CreateResult create(String key, ByteBuf content) {
+        return awaitResult(new Request.Create(this, key, content));
+    }
+
+    @Override
+    public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler callerScheduler) {
+        return scheduler.submitRequest(new Request.Create(this, key, content));
+    }
+
+    @Override
+    public Optional<ObjectContent> read(String key, ByteRange range) {
+        return awaitResult(new Request.Read(this, key, range));
+    }
+
+    @Override
+    public CompletableFuture<Optional<ObjectContent>> readAsync(
+            String key, ByteRange range, Scheduler callerScheduler) {
+        return scheduler.submitRequest(new Request.Read(this, key, range));
+    }
+
+    /** Reports every failure by key. See {@link SplitDeletion}. */
+    @Override
+    public DeleteResult delete(List<String> keys) {
+        return new SplitDeletion(this, environment, keys).deleteKeys();
+    }
+
+    @Override
+    public ListPage list(String prefix, @Nullable String cursor) {
+        return awaitResult(new Request.Listing(this, prefix, cursor));
+    }
+
+    /** Gives the waiting and later requests of {@code requestClass} as large a share as appends have, or ends that. */
+    public void setPromoted(RequestClass requestClass, boolean promoted) {
+        scheduler.setPromoted(this, requestClass, promoted);
+    }
+
+    public long getAttemptCount() {
+        return attemptCount.get();
+    }
+
+    public long getListAttemptCount() {
+        return listAttemptCount.get();
+    }
+
+    /** Starts no further attempt. A request that needs one fails with {@link CancellationException}. Idempotent. */
+    public void close() {
+        scheduler.closeSession(this);
+    }
+
+    void countAttempt(Request<?> request) {
+        attemptCount.incrementAndGet();
+        if (request instanceof Request.Listing) {
+            listAttemptCount.incrementAndGet();
+        }
+    }
+
+    private <T> T awaitResult(Request<T> request) {
+        return environment.scheduler().await(scheduler.submitRequest(request));
+    }
+}

@@ -1,0 +1,117 @@
+package io.epochstore.objectstore.scheduler;
+
+/**
+ * Limits the bytes in flight of deferrable requests, behind which log PUTs wait on a saturated link. Not thread-safe.
+ *
+ * <p>A queue delays every request, so the signal is the lowest latency of several log PUTs, which a fraction of slow ones
+ * does not raise. A decrease is an experiment: if the latency does not follow, the store is slow for another reason. The
+ * decrease is then undone, and that latency becomes the baseline.
+ */
+final class TransferLimit {
+    private static final long MIN_BYTES = 1 << 20;
+    private static final long MAX_BYTES = 1 << 30;
+
+    /** A latency above twice the baseline plus this delay indicates a queue. */
+    private static final long TOLERATED_DELAY_NANOS = 100_000_000;
+
+    /** The size at which a PUT is expected to take twice as long as an empty one. */
+    private static final double DOUBLE_LATENCY_BYTES = 4 << 20;
+
+    private static final int WINDOW_SAMPLES = 8;
+    private static final int MIN_WINDOW_SAMPLES = 2;
+    private static final long MIN_WINDOW_NANOS = 250_000_000;
+    private static final long MAX_WINDOW_NANOS = 1_000_000_000;
+
+    /** Halving the bytes has had an effect if at most this fraction of the latency remains. */
+    private static final double CURED_LATENCY_FRACTION = 0.8;
+
+    private static final double GROWTH_FACTOR = 1.1;
+
+    private long limitBytes = MAX_BYTES;
+    private long inFlightBytes;
+    private long baselineNanos = 50_000_000;
+
+    private long changeNanos;
+    private long previousLimitBytes;
+
+    /** The latency that caused the decrease under test, or 0. */
+    private long previousLatencyNanos;
+
+    private long windowStartNanos;
+    private int sampleCount;
+    private long minLatencyNanos = Long.MAX_VALUE;
+    private long peakBytes;
+
+    TransferLimit(long nowNanos) {
+        changeNanos = nowNanos;
+        windowStartNanos = nowNanos;
+    }
+
+    long getLimitBytes() {
+        return limitBytes;
+    }
+
+    boolean hasCapacity(long sizeBytes) {
+        return inFlightBytes + sizeBytes <= limitBytes;
+    }
+
+    void addBytes(long sizeBytes) {
+        inFlightBytes += sizeBytes;
+        peakBytes = Math.max(peakBytes, inFlightBytes);
+    }
+
+    void removeBytes(long sizeBytes, long startNanos, long nowNanos) {
+        // A decrease takes effect only when the excess that was in flight has drained.
+        if (previousLatencyNanos > 0 && inFlightBytes > limitBytes && startNanos - windowStartNanos < 0) {
+            changeNanos = nowNanos;
+            sampleCount = 0;
+            minLatencyNanos = Long.MAX_VALUE;
+        }
+        inFlightBytes -= sizeBytes;
+        if (nowNanos - windowStartNanos > 10 * MAX_WINDOW_NANOS) {
+            // There are no appends to protect.
+            limitBytes = MAX_BYTES;
+            previousLatencyNanos = 0;
+            startWindow(nowNanos);
+        }
+    }
+
+    void recordLogPut(long sizeBytes, long startNanos, long nowNanos) {
+        if (startNanos - changeNanos < 0) {
+            return;
+        }
+        sampleCount++;
+        minLatencyNanos =
+                Math.min(minLatencyNanos, (long) ((nowNanos - startNanos) / (1 + sizeBytes / DOUBLE_LATENCY_BYTES)));
+        long elapsedNanos = nowNanos - windowStartNanos;
+        if (elapsedNanos >= MIN_WINDOW_NANOS
+                && sampleCount >= (elapsedNanos < MAX_WINDOW_NANOS ? WINDOW_SAMPLES : MIN_WINDOW_SAMPLES)) {
+            adaptLimit(nowNanos);
+            startWindow(nowNanos);
+        }
+    }
+
+    private void adaptLimit(long nowNanos) {
+        if (minLatencyNanos <= 2 * baselineNanos + TOLERATED_DELAY_NANOS) {
+            baselineNanos = Math.min(baselineNanos, (baselineNanos + minLatencyNanos) / 2);
+            limitBytes = Math.min(MAX_BYTES, (long) (limitBytes * GROWTH_FACTOR));
+            previousLatencyNanos = 0;
+        } else if (previousLatencyNanos > 0 && minLatencyNanos > CURED_LATENCY_FRACTION * previousLatencyNanos) {
+            baselineNanos = minLatencyNanos;
+            limitBytes = previousLimitBytes;
+            previousLatencyNanos = 0;
+        } else if (peakBytes > MIN_BYTES) {
+            previousLimitBytes = limitBytes;
+            previousLatencyNanos = minLatencyNanos;
+            limitBytes = Math.max(MIN_BYTES, Math.min(limitBytes, peakBytes) / 2);
+            changeNanos = nowNanos;
+        }
+    }
+
+    private void startWindow(long nowNanos) {
+        windowStartNanos = nowNanos;
+        sampleCount = 0;
+        minLatencyNanos = Long.MAX_VALUE;
+        peakBytes = inFlightBytes;
+    }
+}
