@@ -1,5 +1,6 @@
 package io.epochstore.core.format.table;
 
+import java.util.function.Consumer;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.table.BlockLoader.CacheMode;
 import io.epochstore.core.format.table.BlockLoader.Window;
@@ -16,33 +17,45 @@ import org.jspecify.annotations.Nullable;
 final class RunCursor {
     private final BlockLoader loader;
     private final SortedRun run;
-    private @Nullable Block block;
-    // The inclusive range of keys that the run can hold only in block.
+    private final Consumer<CompletableFuture<?>> onLoadStarted;
+    private @Nullable CompletableFuture<Window> load;
+
+    // The inclusive range of keys that the run can hold only in the block of load.
     private byte[] firstKey = new byte[0];
     private byte[] lastKey = firstKey;
 
-    RunCursor(BlockLoader loader, SortedRun run) {
+    /** {@code onLoadStarted} receives each load that the cache cannot answer. */
+    RunCursor(BlockLoader loader, SortedRun run, Consumer<CompletableFuture<?>> onLoadStarted) {
         this.loader = loader;
         this.run = run;
+        this.onLoadStarted = onLoadStarted;
     }
 
     /** Returns the row or tombstone with {@code key}. The future is already complete if the block is cached. */
     CompletableFuture<Optional<Row>> findRow(byte[] key) {
-        if (block == null || Row.KEY_ORDER.compare(key, firstKey) < 0 || Row.KEY_ORDER.compare(key, lastKey) > 0) {
-            List<TableChunkDescriptor> chunks = run.findOverlappingChunks(key, key);
-            if (chunks.isEmpty()) {
-                return CompletableFuture.completedFuture(Optional.empty());
-            }
-            CompletableFuture<Window> load =
-                    loader.loadBlockAt(chunks.getFirst(), KeyBound.before(key), CacheMode.FILL);
-            if (!load.isDone()) {
-                return load.thenApply(window -> window.blocks().getFirst().findRow(key));
-            }
-            Window window = Futures.getCompleted(load);
-            block = window.blocks().getFirst();
-            firstKey = key;
-            lastKey = window.index().getEntry(window.firstNumber()).lastKey();
+        if (load != null && Row.KEY_ORDER.compare(key, firstKey) >= 0 && Row.KEY_ORDER.compare(key, lastKey) <= 0) {
+            return searchBlock(load, key);
         }
-        return CompletableFuture.completedFuture(block.findRow(key));
+        List<TableChunkDescriptor> chunks = run.findOverlappingChunks(key, key);
+        if (chunks.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        CompletableFuture<BlockIndex> indexLoad = loader.loadIndex(chunks.getFirst());
+        KeyBound start = KeyBound.before(key);
+        CompletableFuture<Window> blockLoad = loader.loadBlockAt(chunks.getFirst(), start, CacheMode.FILL);
+        if (!blockLoad.isDone()) {
+            onLoadStarted.accept(blockLoad);
+        }
+        if (indexLoad.isDone()) {
+            BlockIndex index = Futures.getCompleted(indexLoad);
+            load = blockLoad;
+            firstKey = key;
+            lastKey = index.getEntry(index.findBlock(start)).lastKey();
+        }
+        return searchBlock(blockLoad, key);
+    }
+
+    private static CompletableFuture<Optional<Row>> searchBlock(CompletableFuture<Window> blockLoad, byte[] key) {
+        return blockLoad.thenApply(window -> window.blocks().getFirst().findRow(key));
     }
 }

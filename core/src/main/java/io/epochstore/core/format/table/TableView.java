@@ -1,5 +1,8 @@
 package io.epochstore.core.format.table;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -49,20 +52,32 @@ public final class TableView {
     }
 
     public Optional<Row> get(byte[] key) {
-        return finishLookup(startLookup(key, openCursors()));
+        return finishLookup(startLookup(key, openCursors(_ -> {})));
     }
 
-    /** Looks up {@code keys} in parallel, and returns the results in the same order. Ascending keys are fastest. */
+    /** Looks up {@code keys} in parallel, with one load for each block, and returns the results in the same order. */
     public List<Optional<Row>> getAll(List<byte[]> keys) {
-        List<Optional<Row>> results = new ArrayList<>(keys.size());
-        forEach(keys, results::add);
-        return results;
+        List<Integer> sortedIndexes = IntStream.range(0, keys.size())
+                .boxed()
+                .sorted(Comparator.comparing(keys::get, Row.KEY_ORDER))
+                .toList();
+        List<CompletableFuture<?>> loads = new ArrayList<>();
+        List<RunCursor> cursors = openCursors(loads::add);
+        List<List<CompletableFuture<Optional<Row>>>> lookups = new ArrayList<>(Collections.nCopies(keys.size(), List.of()));
+        for (int index : sortedIndexes) {
+            while (loads.size() >= MAX_CONCURRENT_LOOKUPS) {
+                scheduler.awaitCompletion(CompletableFuture.anyOf(loads.toArray(CompletableFuture<?>[]::new)));
+                loads.removeIf(CompletableFuture::isDone);
+            }
+            lookups.set(index, startLookup(keys.get(index), cursors));
+        }
+        return lookups.stream().map(this::finishLookup).toList();
     }
 
-    /** Like {@link #getAll}, but passes each result to {@code action}, and retains only those of the running lookups. */
+    /** Like {@link #getAll}, but passes each result to {@code action}, and retains only those of the running lookups. Ascending keys are fastest. */
     public void forEach(List<byte[]> keys, Consumer<Optional<Row>> action) {
         Queue<List<CompletableFuture<Optional<Row>>>> lookups = new ArrayDeque<>();
-        List<RunCursor> cursors = openCursors();
+        List<RunCursor> cursors = openCursors(_ -> {});
         for (byte[] key : keys) {
             if (lookups.size() == MAX_CONCURRENT_LOOKUPS) {
                 action.accept(finishLookup(lookups.remove()));
@@ -92,8 +107,8 @@ public final class TableView {
         return Streams.stream(new MergingIterator(sources)).filter(row -> !row.isTombstone());
     }
 
-    private List<RunCursor> openCursors() {
-        return List.copyOf(Lists.transform(runs, run -> new RunCursor(loader, run)));
+    private List<RunCursor> openCursors(Consumer<CompletableFuture<?>> onLoadStarted) {
+        return List.copyOf(Lists.transform(runs, run -> new RunCursor(loader, run, onLoadStarted)));
     }
 
     /** Starts a probe of each run, newest first, and stops at the first probe that finds the key in memory. */

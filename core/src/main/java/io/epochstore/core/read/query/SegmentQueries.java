@@ -1,5 +1,7 @@
 package io.epochstore.core.read.query;
 
+import java.util.LinkedHashMap;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.ContainerException;
@@ -77,27 +79,28 @@ public final class SegmentQueries {
         Rejections.checkNamePart("afterName", afterName);
         Rejections.checkAtLeast("limit", limit, 1);
         Rejections.checkAtMost("limit", limit, Limits.MAX_PAGE_SIZE);
-        return readLinearizably(snapshot -> {
-            List<Long> segmentIds = listSegmentIds(snapshot, prefix, afterName, limit);
-            Map<Long, SegmentState> segments = snapshot.loadSegments(segmentIds);
-            return segmentIds.stream()
-                    .map(segmentId -> requireNonNull(segments.get(segmentId)).toInfo())
-                    .toList();
-        });
+        return readLinearizably(snapshot -> listPage(snapshot, prefix, afterName, limit));
     }
 
-    private static List<Long> listSegmentIds(Snapshot snapshot, String prefix, String afterName, int limit) {
+    private static List<SegmentInfo> listPage(Snapshot snapshot, String prefix, String afterName, int limit) {
         Map<String, Optional<Long>> changes = snapshot.getNameChanges();
         changes.keySet().removeIf(name -> !name.startsWith(prefix) || UTF8_ORDER.compare(name, afterName) <= 0);
         int deletedCount = Collections.frequency(changes.values(), Optional.empty());
-        SortedMap<String, Optional<Long>> idsByName = new TreeMap<>(UTF8_ORDER);
+        Map<Long, SegmentState> segments = new LinkedHashMap<>();
         for (SegmentRow row : snapshot.tables().listSegments(prefix, afterName, limit + deletedCount)) {
-            idsByName.put(row.name(), Optional.of(row.segmentId()));
+            if (!changes.containsKey(row.name())) {
+                segments.put(row.segmentId(), new SegmentState(row));
+            }
         }
-        idsByName.putAll(changes);
-        return idsByName.values().stream()
-                .flatMap(Optional::stream)
+        // The blocks of a page may not fit in the cache, so only the rows that the log changes are loaded again.
+        segments.putAll(snapshot.loadSegments(Stream.concat(
+                        segments.keySet().stream().filter(id -> !snapshot.findSections(id).isEmpty()),
+                        changes.values().stream().flatMap(Optional::stream))
+                .toList()));
+        return segments.values().stream()
+                .sorted(Comparator.comparing(SegmentState::getName, UTF8_ORDER))
                 .limit(limit)
+                .map(SegmentState::toInfo)
                 .toList();
     }
 

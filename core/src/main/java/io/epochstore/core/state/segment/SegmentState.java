@@ -24,7 +24,7 @@ public final class SegmentState {
     /** The latest scope that contained the name, so that a caller's further appends compare no names. */
     private NameScope verifiedScope = NameScope.ALL;
 
-    SegmentState(SegmentRow row) {
+    public SegmentState(SegmentRow row) {
         id = row.segmentId();
         name = row.name();
         creationToken = row.creationToken();
