@@ -16,7 +16,10 @@ public enum Counter {
     /** The number of garbage rows. */
     GARBAGE_CHUNKS(10),
     /** The total size of the chunks of all garbage rows. */
-    GARBAGE_BYTES(11);
+    GARBAGE_BYTES(11),
+
+    /** The segment id below which the retention queue is complete. */
+    RETENTION_BACKFILL(20);
 
     /** The code of the rows that map the end of a suspect interval of commit times to its start. */
     public static final int SUSPECT_INTERVAL_CODE = 12;

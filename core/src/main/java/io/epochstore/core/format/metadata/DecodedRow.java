@@ -43,8 +43,8 @@ public record DecodedRow(
 
     private static Object decodeValue(RowCodec codec, Table table, Row row) {
         return switch (table) {
-            case COUNTERS, SEGMENT_NAMES -> codec.decodeNumber(row);
-            case AUDIT_STATE, PENDING_MARKS -> row.getValue();
+            case COUNTERS, SEGMENT_NAMES, RETENTION_TIMES -> codec.decodeNumber(row);
+            case AUDIT_STATE, PENDING_MARKS, RETENTION_QUEUE -> row.getValue();
             case SEGMENTS -> codec.decodeSegment(row);
             case SEGMENT_PROGRESS -> codec.decodeProgress(row);
             case WRITERS -> codec.decodeWriter(row);

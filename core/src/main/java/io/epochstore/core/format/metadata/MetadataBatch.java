@@ -1,5 +1,7 @@
 package io.epochstore.core.format.metadata;
 
+import java.util.Optional;
+import com.google.common.collect.Lists;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.api.WriterKey;
@@ -64,6 +66,39 @@ public final class MetadataBatch extends MetadataView {
     /** Puts the row by id. The name changes rarely, so {@link #putSegmentName} writes it separately. */
     public void putSegment(SegmentRow segment) {
         changes.put(RowCodec.encodeSegment(segment));
+    }
+
+    /** Replaces {@code storedRow} with {@code segment}, and enqueues the segment if the change affects its retention. */
+    public void updateSegment(Optional<SegmentRow> storedRow, SegmentRow segment) {
+        putSegment(segment);
+        if (segment.affectsRetention(storedRow)) {
+            enqueueRetention(segment.segmentId());
+        }
+    }
+
+    /** Adds an entry that is due immediately. It reads nothing, so a later entry of the segment remains. */
+    public void enqueueRetention(long segmentId) {
+        changes.put(new Row(new RetentionRow(RetentionRow.IMMEDIATELY, segmentId).encodeKey(), new byte[0]));
+    }
+
+    /** Makes each of {@code entries} the only one of its segment. Entries of one segment must be equal. Blocks. */
+    public void rescheduleRetention(List<RetentionRow> entries) {
+        List<Optional<Long>> oldTimes = getRetentionTimes(Lists.transform(entries, RetentionRow::segmentId));
+        for (int index = 0; index < entries.size(); index++) {
+            RetentionRow entry = entries.get(index);
+            byte[] timeKey = Table.RETENTION_TIMES.encodeKey(entry.segmentId());
+            changes.delete(new RetentionRow(RetentionRow.IMMEDIATELY, entry.segmentId()).encodeKey());
+            oldTimes.get(index).ifPresent(oldTimeMillis -> {
+                changes.delete(new RetentionRow(oldTimeMillis, entry.segmentId()).encodeKey());
+                changes.delete(timeKey);
+            });
+            if (entry.dueTimeMillis() == RetentionRow.IMMEDIATELY) {
+                enqueueRetention(entry.segmentId());
+            } else if (entry.dueTimeMillis() != RetentionRow.NEVER) {
+                changes.put(new Row(entry.encodeKey(), new byte[0]));
+                changes.put(RowCodec.encodeNumber(timeKey, entry.dueTimeMillis()));
+            }
+        }
     }
 
     /** Removes the last rows of a deleted segment, after its name, extents and writers are gone. */

@@ -155,6 +155,16 @@ public sealed class MetadataView permits MetadataBatch {
         return scanTable(Table.PENDING_MARKS, firstSegmentId).map(row -> codec.decodeKeyField(row.getKey(), 0));
     }
 
+    /** Scans the retention queue from {@code first} on, up to the entries that are due at {@code maxDueTimeMillis}. */
+    public Stream<RetentionRow> scanRetentionQueue(RetentionRow first, long maxDueTimeMillis) {
+        return rows.scan(first.encodeKey(), Table.RETENTION_QUEUE.getEnd(maxDueTimeMillis))
+                .map(row -> new RetentionRow(codec.decodeKeyField(row.getKey(), 0), codec.decodeKeyField(row.getKey(), 1)));
+    }
+
+    List<Optional<Long>> getRetentionTimes(List<Long> segmentIds) {
+        return getAll(segmentIds, Table.RETENTION_TIMES::encodeKey, codec::decodeNumber);
+    }
+
     /** Passes the row of each of {@code keys} to {@code action}, in key order. Together, they may not fit in memory. */
     public void forEachWriter(Collection<WriterKey> keys, BiConsumer<WriterKey, Optional<WriterRow>> action) {
         List<WriterKey> sortedKeys = keys.stream().sorted().toList();

@@ -1,5 +1,6 @@
 package io.epochstore.core.format.metadata;
 
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.api.RetentionPolicy;
@@ -62,5 +63,27 @@ public record SegmentRow(
 
     public boolean isDeleted() {
         return state == State.DELETED;
+    }
+
+    /** Returns whether the segment retains no byte. */
+    public boolean isEmpty() {
+        return isDeleted() || startOffset == length;
+    }
+
+    public boolean exceedsSizeLimit() {
+        return retention.maxSizeBytes() > 0 && length - startOffset > retention.maxSizeBytes();
+    }
+
+    /** Returns whether the changes since {@code earlierRow} invalidate a retention due time that was computed from it. */
+    public boolean affectsRetention(Optional<SegmentRow> earlierRow) {
+        boolean limited = !retention.equals(RetentionPolicy.KEEP_ALL);
+        if (earlierRow.isEmpty()) {
+            return limited && !isEmpty();
+        }
+        SegmentRow earlier = earlierRow.get();
+        boolean appended = length != earlier.length;
+        return !retention.equals(earlier.retention)
+                || (limited && isDeleted() != earlier.isDeleted())
+                || (limited && appended && (earlier.isEmpty() || exceedsSizeLimit()));
     }
 }

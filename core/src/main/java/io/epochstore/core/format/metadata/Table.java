@@ -24,7 +24,11 @@ public enum Table {
     EXTENTS(10),
     /** An index of the extents that reference a log chunk, by that chunk. */
     DAMAGED_EXTENTS(11),
-    QUARANTINE(12);
+    QUARANTINE(12),
+    RETENTION_QUEUE(14),
+
+    /** An index of the retention queue by segment, without the entries that are due immediately. */
+    RETENTION_TIMES(15);
 
     private static final List<Table> ALL = List.of(values());
 

@@ -1,5 +1,6 @@
 package io.epochstore.core.maintenance.job;
 
+import com.google.common.collect.Lists;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.state.epoch.DamageRegistry;
 import io.epochstore.core.state.epoch.EpochContext;
@@ -37,7 +38,10 @@ public record MaintenanceContext(
 
     /** Applies the blocking {@code lookup} to a few of {@code keys} at a time, and returns the results in their order. */
     public <K, V> List<V> lookUpInParallel(String taskName, List<K> keys, Function<K, V> lookup) {
-        return Parallel.map(getScheduler(), taskName, MAX_CONCURRENT_LOOKUPS, keys, lookup);
+        // Adjacent keys often share a table block, so tasks that took turns would all wait for the same GET.
+        List<List<K>> slices = Lists.partition(keys, Math.max(1, Math.ceilDiv(keys.size(), MAX_CONCURRENT_LOOKUPS)));
+        List<List<V>> results = Parallel.map(getScheduler(), taskName, MAX_CONCURRENT_LOOKUPS, slices, slice -> slice.stream().map(lookup).toList());
+        return results.stream().flatMap(List::stream).toList();
     }
 
     /** Like {@link MaintenanceHost#submit}, for a {@code body} without a result. */

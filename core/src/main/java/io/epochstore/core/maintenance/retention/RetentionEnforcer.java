@@ -1,31 +1,44 @@
 package io.epochstore.core.maintenance.retention;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import static io.epochstore.core.format.metadata.RetentionRow.IMMEDIATELY;
+import static io.epochstore.core.format.metadata.RetentionRow.NEVER;
+
+import com.google.common.collect.Lists;
+import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.metadata.Counter;
+import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.RetentionRow;
 import io.epochstore.core.format.metadata.SegmentRow;
-import io.epochstore.core.format.metadata.TimeIndex;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
+import io.epochstore.core.write.checkpoint.Urgency;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * Truncates segments according to their retention policies. Thread-safe.
+ * Truncates the segments whose entries in the retention queue are due, and reschedules them. Thread-safe.
  *
- * <p>It truncates only at samples of the extents' time indexes, rounding toward keeping more. These are append
- * boundaries with exact commit times, so no append is split and no byte is removed early.
+ * <p>A checkpoint enqueues each segment whose change {@linkplain SegmentRow#affectsRetention affects retention}. No other
+ * segment is read before its due time, so the work does not depend on the number of segments.
  */
 public final class RetentionEnforcer {
-    private static final int MAX_CACHED_SEGMENTS = 100_000;
+    /** A segment that is due within this many passes is polled, which costs less than rescheduling it. */
+    private static final int MAX_POLLED_PASSES = 12;
+
+    /** The result for {@code entry}, which was computed from the row {@code segment}. */
+    private record Evaluation(
+            RetentionRow entry, Optional<SegmentRow> segment, long truncationOffset, long dueTimeMillis) {}
 
     private final MaintenanceContext context;
     private final GcSettings settings;
@@ -33,17 +46,15 @@ public final class RetentionEnforcer {
     private final MaintenanceLoop loop;
     private final BooleanSupplier paused;
 
-    /**
-     * By segment id, a lower bound on the time of the oldest retained sample. Truncation and compaction only raise that
-     * time, so a sweep reads no extent of a segment until something in it can have expired.
-     */
-    private final Cache<Long, Long> oldestSampleMillis = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumSize(MAX_CACHED_SEGMENTS)
-            .build();
+    // Confined to the loop.
+    private CompletableFuture<?> pendingReschedule = CompletableFuture.completedFuture(null);
+    private boolean queueComplete;
 
-    /** Confined to the loop; empty before the first pass. */
+    /** The position in the entries that are due immediately; empty before the first pass. */
     private OptionalLong nextSegmentId = OptionalLong.empty();
+
+    /** A lower bound on all other due times, so that only an epoch's first scan crosses the tombstones below it. */
+    private long headTimeMillis = IMMEDIATELY + 1;
 
     public RetentionEnforcer(
             MaintenanceContext context, GcSettings settings, ExpiryClock clock, BooleanSupplier paused) {
@@ -73,99 +84,148 @@ public final class RetentionEnforcer {
         if (paused.getAsBoolean()) {
             return settings.interval();
         }
+        // The entries that a pending transaction replaces are still visible, and must not be rescheduled twice.
+        boolean mayReschedule = pendingReschedule.isDone();
         boolean firstPass = nextSegmentId.isEmpty();
-        long firstSegmentId = nextSegmentId.orElseGet(this::chooseFirstSegmentId);
-        List<SegmentRow> page = context.host()
-                .readDurable(version -> version.metadata()
-                        .scanSegments(firstSegmentId)
-                        .limit(settings.batchSize())
-                        .toList());
+        if (!queueComplete && nextSegmentId.orElse(0) == 0) {
+            backfillQueue();
+        }
+        List<RetentionRow> entries = Stream.concat(
+                        readImmediateEntries().stream(), readScheduledEntries(timeMillis, mayReschedule).stream())
+                .sorted(Comparator.comparingLong(RetentionRow::segmentId))
+                .toList();
+        List<Evaluation> evaluations = readRows(rows ->
+                context.lookUpInParallel("retention-lookup", entries, entry -> evaluateEntry(rows, entry, timeMillis)));
+        truncateSegments(evaluations);
+
+        List<Evaluation> changes = evaluations.stream()
+                .filter(evaluation -> evaluation.dueTimeMillis() != evaluation.entry().dueTimeMillis())
+                .toList();
+        boolean hasBacklog = entries.size() >= settings.batchSize() || !queueComplete;
+        if (!changes.isEmpty() && (mayReschedule || hasBacklog)) {
+            rescheduleSegments(changes, hasBacklog);
+        }
+        return hasBacklog || firstPass ? Duration.ZERO : settings.interval();
+    }
+
+    /** Enqueues one page of the segments of tables that an older format, a bulk load or a repair wrote without a queue. */
+    private void backfillQueue() {
+        long firstSegmentId = readRows(rows -> rows.getCounter(Counter.RETENTION_BACKFILL));
+        if (firstSegmentId == Long.MAX_VALUE) {
+            queueComplete = true;
+            return;
+        }
+        List<SegmentRow> page = readRows(rows ->
+                rows.scanSegments(firstSegmentId).limit(settings.batchSize()).toList());
         boolean lastPage = page.size() < settings.batchSize();
-        nextSegmentId = OptionalLong.of(lastPage ? 0 : page.getLast().segmentId() + 1);
-        truncateSegments(
-                page.stream()
-                        .filter(segment -> mayExceedPolicy(segment, timeMillis))
-                        .toList(),
-                timeMillis);
-        return lastPage && !firstPass ? settings.interval() : Duration.ZERO;
-    }
-
-    private void truncateSegments(List<SegmentRow> segments, long timeMillis) {
-        List<Long> offsets = context.host()
-                .readDurable(version -> context.lookUpInParallel(
-                        "retention-lookup",
-                        segments,
-                        segment -> Math.max(
-                                findSizeLimitOffset(version.metadata(), segment),
-                                findAgeLimitOffset(version.metadata(), segment, timeMillis))));
-        List<CompletableFuture<Void>> truncations = new ArrayList<>();
-        for (int index = 0; index < segments.size(); index++) {
-            SegmentRow segment = segments.get(index);
-            if (offsets.get(index) > segment.startOffset()) {
-                truncations.add(context.host()
-                        .truncateForRetention(segment.segmentId(), offsets.get(index), segment.retention()));
-            }
+        List<SegmentRow> limited = page.stream()
+                .filter(segment -> !segment.isEmpty() && !segment.retention().equals(RetentionPolicy.KEEP_ALL))
+                .toList();
+        // Reading one page again in each epoch costs less than a publication.
+        if (!lastPage || !limited.isEmpty()) {
+            long endSegmentId = lastPage ? Long.MAX_VALUE : page.getLast().segmentId() + 1;
+            loop.commitTransaction(Urgency.IMMEDIATE, transaction -> {
+                limited.forEach(segment -> transaction.rows().enqueueRetention(segment.segmentId()));
+                transaction.rows().putCounter(Counter.RETENTION_BACKFILL, endSegmentId);
+            });
         }
-        context.getScheduler().await(CompletableFuture.allOf(truncations.toArray(CompletableFuture<?>[]::new)));
+        queueComplete = lastPage;
     }
 
-    private boolean mayExceedPolicy(SegmentRow segment, long timeMillis) {
-        return !segment.isDeleted()
-                && segment.startOffset() < segment.length()
-                && (exceedsSizeLimit(segment) || mayExceedAgeLimit(segment, timeMillis));
+    private List<RetentionRow> readImmediateEntries() {
+        var first = new RetentionRow(IMMEDIATELY, nextSegmentId.orElseGet(this::chooseFirstSegmentId));
+        List<RetentionRow> page = readEntries(first, IMMEDIATELY);
+        nextSegmentId = OptionalLong.of(
+                page.size() < settings.batchSize() ? 0 : page.getLast().segmentId() + 1);
+        return page;
     }
 
-    private static boolean exceedsSizeLimit(SegmentRow segment) {
-        long maxSizeBytes = segment.retention().maxSizeBytes();
-        return maxSizeBytes > 0 && segment.length() - segment.startOffset() > maxSizeBytes;
-    }
-
-    private boolean mayExceedAgeLimit(SegmentRow segment, long timeMillis) {
-        long maxAgeMillis = segment.retention().maxAgeMillis();
-        return maxAgeMillis > 0
-                && Objects.requireNonNullElse(oldestSampleMillis.getIfPresent(segment.segmentId()), 0L)
-                        < timeMillis - maxAgeMillis;
-    }
-
-    private static long findSizeLimitOffset(MetadataView rows, SegmentRow segment) {
-        if (!exceedsSizeLimit(segment)) {
-            return 0;
+    private List<RetentionRow> readScheduledEntries(long timeMillis, boolean mayAdvanceHead) {
+        if (timeMillis < headTimeMillis) {
+            return List.of();
         }
-        long limitOffset = segment.length() - segment.retention().maxSizeBytes();
-        return rows.findExtent(segment.segmentId(), limitOffset)
-                .map(extent -> extent.timeIndex().samples().stream()
-                        .mapToLong(TimeIndex.Sample::endOffset)
-                        .filter(offset -> offset <= limitOffset)
-                        .max()
-                        .orElse(extent.startOffset()))
-                .orElse(0L);
+        List<RetentionRow> page = readEntries(new RetentionRow(headTimeMillis, 0), timeMillis);
+        if (mayAdvanceHead) {
+            headTimeMillis = page.isEmpty() ? timeMillis : page.getFirst().dueTimeMillis();
+        }
+        return page;
     }
 
-    private long findAgeLimitOffset(MetadataView rows, SegmentRow segment, long timeMillis) {
-        if (!mayExceedAgeLimit(segment, timeMillis)) {
-            return 0;
-        }
-        long cutoffMillis =
-                rows.findMinCommitTimeMillis(timeMillis - segment.retention().maxAgeMillis());
-        if (segment.lastCommitTimeMillis() < cutoffMillis) {
-            return segment.length();
-        }
-        long offset = rows.findOffsetByTime(segment.segmentId(), segment.startOffset(), cutoffMillis)
-                .orElse(0);
-        if (offset == segment.startOffset()) {
-            rows.findExtent(segment.segmentId(), offset).stream()
-                    .flatMap(extent -> extent.timeIndex().samples().stream())
-                    .filter(sample -> sample.endOffset() > offset)
-                    .findFirst()
-                    .ifPresent(sample -> oldestSampleMillis.put(segment.segmentId(), sample.timeMillis()));
-        }
-        return offset;
+    private List<RetentionRow> readEntries(RetentionRow first, long maxDueTimeMillis) {
+        return readRows(rows -> rows.scanRetentionQueue(first, maxDueTimeMillis)
+                .limit(settings.batchSize())
+                .toList());
     }
 
     /** The cursor is not durable: if each epoch started at the lowest id, frequent takeovers would starve the highest. */
     private long chooseFirstSegmentId() {
-        long nextSerial =
-                context.host().readDurable(version -> version.metadata().getCounter(Counter.NEXT_SERIAL));
+        long nextSerial = readRows(rows -> rows.getCounter(Counter.NEXT_SERIAL));
         return context.environment().random().nextLong(nextSerial + 1) * Format.MAX_CONTAINERS;
+    }
+
+    private Evaluation evaluateEntry(MetadataView rows, RetentionRow entry, long timeMillis) {
+        Optional<SegmentRow> row = rows.getSegment(entry.segmentId());
+        if (row.isEmpty() || row.get().isDeleted()) {
+            return new Evaluation(entry, row, 0, NEVER);
+        }
+        SegmentRow segment = row.get();
+        var limits = new RetentionLimits(rows, segment);
+        long offset = limits.findTruncationOffset(timeMillis);
+        long pollMillis = MAX_POLLED_PASSES * settings.interval().toMillis();
+        boolean nextAppendEnqueues = segment.isEmpty() || segment.exceedsSizeLimit();
+        if (offset > segment.startOffset()
+                || (nextAppendEnqueues && segment.lastCommitTimeMillis() > timeMillis - pollMillis)) {
+            return new Evaluation(entry, row, offset, IMMEDIATELY);
+        }
+        long dueTimeMillis = limits.findDueTimeMillis();
+        return new Evaluation(
+                entry, row, offset, dueTimeMillis <= timeMillis + pollMillis ? IMMEDIATELY : dueTimeMillis);
+    }
+
+    private void truncateSegments(List<Evaluation> evaluations) {
+        List<CompletableFuture<Void>> truncations = new ArrayList<>();
+        for (Evaluation evaluation : evaluations) {
+            long offset = evaluation.truncationOffset();
+            evaluation
+                    .segment()
+                    .filter(segment -> offset > segment.startOffset())
+                    .map(segment -> context.host().truncateForRetention(segment.segmentId(), offset, segment.retention()))
+                    .ifPresent(truncations::add);
+        }
+        context.getScheduler().await(CompletableFuture.allOf(truncations.toArray(CompletableFuture<?>[]::new)));
+    }
+
+    private void rescheduleSegments(List<Evaluation> changes, boolean hasBacklog) {
+        // After a step back of the clock, a new due time can precede the head.
+        headTimeMillis = changes.stream().mapToLong(Evaluation::dueTimeMillis).filter(due -> due != IMMEDIATELY).reduce(headTimeMillis, Math::min);
+        // A discarded batch fills the block cache: a table read in the transaction delays checkpoints.
+        var _ = readRows(rows -> writeDueTimes(rows.newBatch(), changes));
+        if (hasBacklog) {
+            loop.commitTransaction(Urgency.IMMEDIATE, transaction -> writeDueTimes(transaction.rows(), changes));
+        } else {
+            pendingReschedule = context.submitTransaction(
+                    Urgency.NEXT_CHECKPOINT, transaction -> writeDueTimes(transaction.rows(), changes));
+        }
+    }
+
+    private static MetadataBatch writeDueTimes(MetadataBatch rows, List<Evaluation> changes) {
+        List<Optional<SegmentRow>> currentRows =
+                rows.getSegments(Lists.transform(changes, change -> change.entry().segmentId()));
+        List<RetentionRow> entries = new ArrayList<>();
+        for (int index = 0; index < changes.size(); index++) {
+            Evaluation change = changes.get(index);
+            Optional<SegmentRow> current = currentRows.get(index);
+            // The entry that a checkpoint has added since the evaluation must survive.
+            if (current.isEmpty() || !current.get().affectsRetention(change.segment())) {
+                entries.add(new RetentionRow(
+                        current.isEmpty() ? NEVER : change.dueTimeMillis(), change.entry().segmentId()));
+            }
+        }
+        rows.rescheduleRetention(entries);
+        return rows;
+    }
+
+    private <T> T readRows(Function<MetadataView, T> query) {
+        return context.host().readDurable(version -> query.apply(version.metadata()));
     }
 }

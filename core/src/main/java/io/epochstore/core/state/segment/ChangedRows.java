@@ -1,5 +1,7 @@
 package io.epochstore.core.state.segment;
 
+import java.util.HashMap;
+import io.epochstore.core.format.metadata.SegmentRow;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
@@ -95,6 +97,8 @@ public final class ChangedRows {
             Set<Long> segmentIds = page.getValues().keySet();
             Map<Long, SegmentState> segments =
                     snapshot.loadStoredSegments(segmentIds.stream().sorted().toList());
+            Map<Long, SegmentRow> storedRows = new HashMap<>();
+            segments.forEach((segmentId, segment) -> storedRows.put(segmentId, segment.toRow()));
             for (LiveChunk chunk : log) {
                 for (SegmentOperations section : chunk.getHeader().segments()) {
                     if (segmentIds.contains(section.segmentId())) {
@@ -102,7 +106,7 @@ public final class ChangedRows {
                     }
                 }
             }
-            segments.values().forEach(segment -> output.prepareBatch().putSegment(segment.toRow()));
+            segments.forEach((segmentId, segment) -> output.prepareBatch().updateSegment(Optional.ofNullable(storedRows.get(segmentId)), segment.toRow()));
         } while (page.advance());
     }
 

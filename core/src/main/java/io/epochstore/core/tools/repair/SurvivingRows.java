@@ -90,6 +90,7 @@ final class SurvivingRows {
             case QUARANTINE ->
                 entry.streamValues().limit(1).map(codec::decodeQuarantine).forEach(quarantine::add);
             case PENDING_MARKS, EXTENTS, DAMAGED_EXTENTS -> {} // The rebuild of the extents replaces these.
+            case RETENTION_QUEUE, RETENTION_TIMES -> {} // Without their counter, the next owner rebuilds them.
         }
     }
 

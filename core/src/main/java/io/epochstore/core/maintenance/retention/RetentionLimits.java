@@ -1,0 +1,71 @@
+package io.epochstore.core.maintenance.retention;
+
+import com.google.common.math.LongMath;
+import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.RetentionRow;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.TimeIndex;
+
+/**
+ * Evaluates the retention policy of {@code segment} against one version of the tables. Its methods block.
+ *
+ * <p>It truncates only at samples of the extents' time indexes, rounding toward keeping more. These are append
+ * boundaries with exact commit times, so no append is split and no byte is removed early.
+ */
+public record RetentionLimits(MetadataView rows, SegmentRow segment) {
+    /** Returns the offset below which the policy retains nothing at {@code timeMillis}; at least the start offset. */
+    long findTruncationOffset(long timeMillis) {
+        return segment.isEmpty()
+                ? segment.startOffset()
+                : Math.max(findSizeLimitOffset(), findAgeLimitOffset(timeMillis));
+    }
+
+    /** Returns a lower bound on the time of the next truncation. It holds until {@link SegmentRow#affectsRetention}. */
+    public long findDueTimeMillis() {
+        if (segment.isEmpty()) {
+            return RetentionRow.NEVER;
+        }
+        if (findSizeLimitOffset() > segment.startOffset()) {
+            return RetentionRow.IMMEDIATELY;
+        }
+        long maxAgeMillis = segment.retention().maxAgeMillis();
+        return maxAgeMillis == 0 ? RetentionRow.NEVER : LongMath.saturatedAdd(findOldestSampleMillis(), maxAgeMillis);
+    }
+
+    private long findSizeLimitOffset() {
+        if (!segment.exceedsSizeLimit()) {
+            return segment.startOffset();
+        }
+        long limitOffset = segment.length() - segment.retention().maxSizeBytes();
+        long boundaryOffset = rows.findExtent(segment.segmentId(), limitOffset)
+                .map(extent -> extent.timeIndex().samples().stream()
+                        .mapToLong(TimeIndex.Sample::endOffset)
+                        .filter(offset -> offset <= limitOffset)
+                        .max()
+                        .orElse(extent.startOffset()))
+                .orElse(0L);
+        return Math.max(segment.startOffset(), boundaryOffset);
+    }
+
+    private long findAgeLimitOffset(long timeMillis) {
+        long maxAgeMillis = segment.retention().maxAgeMillis();
+        if (maxAgeMillis == 0 || timeMillis <= maxAgeMillis) {
+            return 0;
+        }
+        long cutoffMillis = rows.findMinCommitTimeMillis(timeMillis - maxAgeMillis);
+        return segment.lastCommitTimeMillis() < cutoffMillis
+                ? segment.length()
+                : rows.findOffsetByTime(segment.segmentId(), segment.startOffset(), cutoffMillis)
+                        .orElse(0);
+    }
+
+    /** Appends, truncation and compaction never lower this time. */
+    private long findOldestSampleMillis() {
+        return rows.findExtent(segment.segmentId(), segment.startOffset()).stream()
+                .flatMap(extent -> extent.timeIndex().samples().stream())
+                .filter(sample -> sample.endOffset() > segment.startOffset())
+                .mapToLong(TimeIndex.Sample::timeMillis)
+                .findFirst()
+                .orElse(0);
+    }
+}
