@@ -41,19 +41,34 @@ final class MergePolicy {
         List<TableChunkDescriptor> members = selectLevel(chunks, level);
         return level == 0
                 ? (double) members.size() / settings.level0MergeThreshold()
-                : (double) sumSizeBytes(members) / settings.getLevelCapacityBytes(level);
+                : (double) sumSizeBytes(members) / computeCapacityBytes(chunks, level);
+    }
+
+    private double computeCapacityBytes(List<TableChunkDescriptor> chunks, int level) {
+        int deepestLevel = chunks.stream().mapToInt(TableChunkDescriptor::level).max().orElseThrow();
+        double capacityBytes = settings.getLevelCapacityBytes(level);
+        if (level == deepestLevel || !Boolean.getBoolean("experiment.relativeCapacity")) {
+            return capacityBytes;
+        }
+        double shareBytes = sumSizeBytes(selectLevel(chunks, deepestLevel)) / Math.pow(settings.levelSizeRatio(), deepestLevel - level);
+        return Math.clamp(shareBytes, settings.getLevelCapacityBytes(Math.max(1, level - 1)), capacityBytes);
     }
 
     private MergePlan planLevelMerge(List<TableChunkDescriptor> chunks, int level) {
         int outputLevel = level + 1;
         var target = new SortedRun(selectLevel(chunks, outputLevel));
         List<TableChunkDescriptor> sources = selectLevel(chunks, level);
-        if (level > 0) {
-            // The smallest overlap per byte moved is at most about the size ratio, which bounds the merge.
+        if (level > 0 && !Boolean.getBoolean("experiment.oldestFirst")) {
             sources = List.of(Collections.min(
                     sources,
                     Comparator.comparingDouble(
                             chunk -> (double) sumSizeBytes(findOverlap(target, List.of(chunk))) / chunk.sizeBytes())));
+        } else if (level > 0) {
+            // The oldest chunk moves first, so that every tombstone reaches the deepest level.
+            sources = List.of(Collections.min(
+                    sources,
+                    Comparator.comparingLong((TableChunkDescriptor chunk) -> chunk.key().epoch())
+                            .thenComparingLong(chunk -> chunk.key().offset())));
         }
         List<TableChunkDescriptor> inputs = new ArrayList<>(findOverlap(target, sources));
         inputs.addAll(sources);
@@ -61,8 +76,26 @@ final class MergePolicy {
         return new MergePlan(
                 inputs,
                 outputLevel,
-                maxOutputCount,
+                maxOutputCount + findSplitKeys(inputs, chunks, outputLevel).size(),
                 chunks.stream().filter(chunk -> chunk.level() > outputLevel).toList());
+    }
+
+    /** Returns the keys at which a new output starts, so that each overlaps a bounded part of the level below it. */
+    List<byte[]> findSplitKeys(List<TableChunkDescriptor> inputs, List<TableChunkDescriptor> chunks, int outputLevel) {
+        if (!Boolean.getBoolean("experiment.split")) {
+            return List.of();
+        }
+        long maxOverlapBytes = (long) settings.levelSizeRatio() * settings.chunkSizeBytes();
+        List<byte[]> splitKeys = new ArrayList<>();
+        long overlapBytes = 0;
+        for (TableChunkDescriptor chunk : findOverlap(new SortedRun(selectLevel(chunks, outputLevel + 1)), inputs)) {
+            if (overlapBytes >= maxOverlapBytes && !UserTextRange.contains(chunk.firstKey())) {
+                splitKeys.add(chunk.firstKey());
+                overlapBytes = 0;
+            }
+            overlapBytes += chunk.sizeBytes();
+        }
+        return splitKeys;
     }
 
     /** Returns the chunks of {@code target} within the smallest key range that covers {@code sources}. */

@@ -3,6 +3,7 @@ package io.epochstore.core.format.table;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
@@ -29,6 +30,9 @@ import java.util.stream.IntStream;
  */
 public final class TableStore {
     private static final int MAX_CONCURRENT_UPLOADS = 2;
+
+    /** Prototype of dropping by range: an ideal filter, which costs no lookup. */
+    public Predicate<byte[]> isTruncated = _ -> false;
 
     private final ContainerStore store;
     private final Scheduler scheduler;
@@ -99,10 +103,32 @@ public final class TableStore {
         }
         List<SortedRun> deeperRuns = SortedRun.groupChunks(plan.deeperChunks());
         Iterator<Row> rows = Iterators.filter(
-                new MergingIterator(sources), row -> !row.isTombstone() || mayContain(deeperRuns, row.getKey()));
+                new MergingIterator(sources), row -> !isTruncated.test(row.getKey()) && (!row.isTombstone() || mayContain(deeperRuns, row.getKey())));
         // Equal shares avoid a small last output, which would take a journal entry for few rows.
-        int targetSizeBytes = Math.toIntExact(Math.ceilDiv(MergePolicy.sumSizeBytes(plan.inputs()), outputKeys.size()));
-        return writeRun(rows, targetSizeBytes, outputKeys.iterator(), plan.outputLevel());
+        List<byte[]> splitKeys = mergePolicy.findSplitKeys(plan.inputs(), plan.deeperChunks(), plan.outputLevel());
+        int targetSizeBytes = Math.toIntExact(
+                Math.ceilDiv(MergePolicy.sumSizeBytes(plan.inputs()), outputKeys.size() - splitKeys.size()));
+        return writeRun(rows, targetSizeBytes, splitKeys, outputKeys.iterator(), plan.outputLevel());
+    }
+
+    /** Returns the non-empty prefix of {@code rows} that crosses none of the ascending {@code splitKeys}. */
+    private static Iterator<Row> takeUntilSplit(PeekingIterator<Row> rows, List<byte[]> splitKeys) {
+        for (byte[] splitKey : splitKeys) {
+            if (Row.KEY_ORDER.compare(rows.peek().getKey(), splitKey) < 0) {
+                return new Iterator<>() {
+                    @Override
+                    public boolean hasNext() {
+                        return rows.hasNext() && Row.KEY_ORDER.compare(rows.peek().getKey(), splitKey) < 0;
+                    }
+
+                    @Override
+                    public Row next() {
+                        return rows.next();
+                    }
+                };
+            }
+        }
+        return rows;
     }
 
     /**
@@ -112,7 +138,7 @@ public final class TableStore {
      */
     public List<TableChunkDescriptor> bulkLoad(Iterator<Row> sortedRows, Supplier<TableKey> keys) {
         var run =
-                new SortedRun(writeRun(sortedRows, settings.chunkSizeBytes(), new KeySupply(keys), Integer.MAX_VALUE));
+                new SortedRun(writeRun(sortedRows, settings.chunkSizeBytes(), List.of(), new KeySupply(keys), Integer.MAX_VALUE));
         long sizeBytes = MergePolicy.sumSizeBytes(run.chunks());
         int level = IntStream.iterate(1, candidate -> candidate + 1)
                 .filter(candidate -> sizeBytes < settings.getLevelCapacityBytes(candidate))
@@ -141,11 +167,14 @@ public final class TableStore {
 
     /** Splits {@code rows} into chunks, and overlaps encoding with uploads. The last of {@code keys} takes all remaining rows. */
     private List<TableChunkDescriptor> writeRun(
-            Iterator<Row> rows, int targetSizeBytes, Iterator<TableKey> keys, int level) {
+            Iterator<Row> sortedRows, int targetSizeBytes, List<byte[]> splitKeys, Iterator<TableKey> keys, int level) {
+        PeekingIterator<Row> rows = Iterators.peekingIterator(sortedRows);
         List<CompletableFuture<TableChunkDescriptor>> uploads = new ArrayList<>();
         while (rows.hasNext()) {
             TableKey key = keys.next();
-            EncodedChunk chunk = encodeChunk(rows, keys.hasNext() ? targetSizeBytes : Integer.MAX_VALUE, key, level);
+            EncodedChunk chunk = keys.hasNext()
+                    ? encodeChunk(takeUntilSplit(rows, splitKeys), targetSizeBytes, key, level)
+                    : encodeChunk(rows, Integer.MAX_VALUE, key, level);
             if (uploads.size() >= MAX_CONCURRENT_UPLOADS) {
                 scheduler.await(uploads.get(uploads.size() - MAX_CONCURRENT_UPLOADS));
             }
