@@ -81,13 +81,6 @@ final class AgedTables {
                     spanMillis[index]);
         };
         List<TableChunkDescriptor> chunks = new ArrayList<>();
-        if (Boolean.getBoolean("experiment.dropByRange")) {
-            tables.isTruncated = key -> {
-                if (key[0] != 10) return false;
-                int index = (int) (ByteBuffer.wrap(key).getLong(1) / Fixture.computeSegmentId(0)) - 1;
-                return ByteBuffer.wrap(key).getLong(9) <= removedCounts[index] * (int) (rates[index] * spanMillis[index] / 1000);
-            };
-        }
         long flushedBytes = 0,
                 mergedBytes = 0,
                 maxInputBytes = 0,
@@ -121,8 +114,7 @@ final class AgedTables {
                     batch.putExtent(row);
                 }
                 while ((removedCounts[index] + 1) * spanMillis[index] <= elapsedMillis - retentionMillis) {
-                    ExtentRow expired = createRow.apply(index, removedCounts[index]++);
- if (!Boolean.getBoolean("experiment.dropByRange")) batch.deleteExtent(expired);
+                    batch.deleteExtent(createRow.apply(index, removedCounts[index]++));
                     batch.getChanges()
                             .delete(ByteBuffer.allocate(9)
                                     .put((byte) 9)
@@ -192,7 +184,6 @@ final class AgedTables {
                         maxCpuMillis,
                         maxHeapBytes / 1_000_000,
                         Fixture.getCpuSeconds());
-                System.out.println("merged MB " + mergedBytes / 1_000_000);
                 flushedBytes = mergedBytes = maxInputBytes = maxMergeMillis = maxCpuMillis = 0;
             }
         }

@@ -11,15 +11,18 @@ import java.util.List;
  * <p>Level-0 chunks may be published meanwhile, but only one merge may run at a time.
  *
  * @param inputs the chunks to replace, in publication order
+ * @param splitKeys the ascending row keys that start a new output; if there are none, the outputs have equal sizes
  * @param deeperChunks the chunks below {@code outputLevel}; a tombstone is kept only if one of them may hold its key
  */
 public record MergePlan(
         List<TableChunkDescriptor> inputs,
         int outputLevel,
         int maxOutputCount,
+        List<byte[]> splitKeys,
         List<TableChunkDescriptor> deeperChunks) {
     public MergePlan {
         inputs = List.copyOf(inputs);
+        splitKeys = List.copyOf(splitKeys);
         deeperChunks = List.copyOf(deeperChunks);
     }
 

@@ -1,14 +1,23 @@
 package io.epochstore.core.format.table;
 
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Leveled merging: the level that most exceeds its capacity moves one chunk into the next level.
+ * Leveled merging of one version of the tree: the level that most exceeds its capacity moves one chunk into the next level.
+ *
+ * <p>That chunk is the one whose key range has waited longest for a merge, so every tombstone reaches the row that it
+ * deletes. Choosing the cheapest merge instead starves tombstones, which are small and spread over many chunks.
  *
  * <p>The choice depends only on the live chunks, and each merge is small and published alone. A takeover therefore
  * loses at most one merge, and the successor continues without further state.
@@ -17,105 +26,114 @@ final class MergePolicy {
     /** The limit on level-0 chunks, as a multiple of {@link TableSettings#level0MergeThreshold}. */
     private static final int LEVEL0_LIMIT_FACTOR = 8;
 
+    private static final Comparator<TableKey> WRITE_ORDER =
+            Comparator.comparingLong(TableKey::epoch).thenComparingLong(TableKey::offset);
+
     private final TableSettings settings;
+    private final NavigableMap<Integer, List<TableChunkDescriptor>> levels;
 
-    MergePolicy(TableSettings settings) {
+    MergePolicy(TableSettings settings, List<TableChunkDescriptor> chunks) {
         this.settings = settings;
+        levels = chunks.stream()
+                .collect(Collectors.groupingBy(TableChunkDescriptor::level, TreeMap::new, Collectors.toList()));
     }
 
-    boolean isLevel0Full(List<TableChunkDescriptor> chunks) {
-        return computeUtilization(chunks, 0) >= LEVEL0_LIMIT_FACTOR;
+    boolean isLevel0Full() {
+        return computeUtilization(0) >= LEVEL0_LIMIT_FACTOR;
     }
 
-    /** Returns a merge for each level that exceeds its capacity, the most urgent first. */
-    Stream<MergePlan> planMerges(List<TableChunkDescriptor> chunks) {
-        return chunks.stream()
-                .map(TableChunkDescriptor::level)
-                .distinct()
-                .filter(level -> computeUtilization(chunks, level) >= 1)
-                .sorted(Comparator.comparingDouble(level -> -computeUtilization(chunks, level)))
-                .map(level -> planLevelMerge(chunks, level));
+    /** Returns the possible merges of the levels that exceed their capacity, the most urgent first. */
+    Stream<MergePlan> planMerges() {
+        return levels.keySet().stream()
+                .filter(level -> computeUtilization(level) >= 1)
+                .sorted(Comparator.comparingDouble(level -> -computeUtilization(level)))
+                .flatMap(this::planLevelMerges);
     }
 
-    private double computeUtilization(List<TableChunkDescriptor> chunks, int level) {
-        List<TableChunkDescriptor> members = selectLevel(chunks, level);
+    private double computeUtilization(int level) {
         return level == 0
-                ? (double) members.size() / settings.level0MergeThreshold()
-                : (double) sumSizeBytes(members) / computeCapacityBytes(chunks, level);
+                ? (double) getLevel(0).size() / settings.level0MergeThreshold()
+                : (double) sumSizeBytes(getLevel(level)) / computeCapacityBytes(level);
     }
 
-    private double computeCapacityBytes(List<TableChunkDescriptor> chunks, int level) {
-        int deepestLevel = chunks.stream().mapToInt(TableChunkDescriptor::level).max().orElseThrow();
-        double capacityBytes = settings.getLevelCapacityBytes(level);
-        if (level == deepestLevel || !Boolean.getBoolean("experiment.relativeCapacity")) {
-            return capacityBytes;
+    /** A row in an upper level can supersede one in the deepest, so their relative sizes bound the share of dead rows. */
+    private long computeCapacityBytes(int level) {
+        long maxCapacityBytes = settings.getLevelCapacityBytes(level);
+        int deepestLevel = levels.lastKey();
+        if (level == 1 || level == deepestLevel) {
+            return maxCapacityBytes;
         }
-        double shareBytes = sumSizeBytes(selectLevel(chunks, deepestLevel)) / Math.pow(settings.levelSizeRatio(), deepestLevel - level);
-        return Math.clamp(shareBytes, settings.getLevelCapacityBytes(Math.max(1, level - 1)), capacityBytes);
+        long shareBytes = sumSizeBytes(getLevel(deepestLevel))
+                / LongMath.saturatedPow(settings.levelSizeRatio(), deepestLevel - level);
+        return Math.clamp(shareBytes, settings.getLevelCapacityBytes(level - 1), maxCapacityBytes);
     }
 
-    private MergePlan planLevelMerge(List<TableChunkDescriptor> chunks, int level) {
-        int outputLevel = level + 1;
-        var target = new SortedRun(selectLevel(chunks, outputLevel));
-        List<TableChunkDescriptor> sources = selectLevel(chunks, level);
-        if (level > 0 && !Boolean.getBoolean("experiment.oldestFirst")) {
-            sources = List.of(Collections.min(
-                    sources,
-                    Comparator.comparingDouble(
-                            chunk -> (double) sumSizeBytes(findOverlap(target, List.of(chunk))) / chunk.sizeBytes())));
-        } else if (level > 0) {
-            // The oldest chunk moves first, so that every tombstone reaches the deepest level.
-            sources = List.of(Collections.min(
-                    sources,
-                    Comparator.comparingLong((TableChunkDescriptor chunk) -> chunk.key().epoch())
-                            .thenComparingLong(chunk -> chunk.key().offset())));
+    private Stream<MergePlan> planLevelMerges(int level) {
+        var target = new SortedRun(getLevel(level + 1));
+        if (level == 0) {
+            return Stream.of(planMove(getLevel(0), findOverlap(target, getLevel(0))));
         }
-        List<TableChunkDescriptor> inputs = new ArrayList<>(findOverlap(target, sources));
+        return getLevel(level).stream()
+                .map(source -> new Candidate(source, findOverlap(target, List.of(source))))
+                .sorted(Comparator.comparing(Candidate::findOldestKey, WRITE_ORDER))
+                .map(candidate -> isTooWide(candidate)
+                        ? planSplit(candidate)
+                        : planMove(List.of(candidate.source()), candidate.overlap()));
+    }
+
+    private boolean isTooWide(Candidate candidate) {
+        return candidate.overlap().size() > 1
+                && sumSizeBytes(candidate.overlap()) > (long) settings.levelSizeRatio() * settings.chunkSizeBytes();
+    }
+
+    private MergePlan planMove(List<TableChunkDescriptor> sources, List<TableChunkDescriptor> overlap) {
+        List<TableChunkDescriptor> inputs = new ArrayList<>(overlap);
         inputs.addAll(sources);
-        int maxOutputCount = Math.toIntExact(Math.ceilDiv(sumSizeBytes(inputs), settings.chunkSizeBytes()));
-        return new MergePlan(
-                inputs,
-                outputLevel,
-                maxOutputCount + findSplitKeys(inputs, chunks, outputLevel).size(),
-                chunks.stream().filter(chunk -> chunk.level() > outputLevel).toList());
+        int outputLevel = sources.getFirst().level() + 1;
+        int outputCount = Math.toIntExact(Math.ceilDiv(sumSizeBytes(inputs), settings.chunkSizeBytes()));
+        return new MergePlan(inputs, outputLevel, outputCount, List.of(), findDeeperChunks(outputLevel));
     }
 
-    /** Returns the keys at which a new output starts, so that each overlaps a bounded part of the level below it. */
-    List<byte[]> findSplitKeys(List<TableChunkDescriptor> inputs, List<TableChunkDescriptor> chunks, int outputLevel) {
-        if (!Boolean.getBoolean("experiment.split")) {
-            return List.of();
-        }
-        long maxOverlapBytes = (long) settings.levelSizeRatio() * settings.chunkSizeBytes();
-        List<byte[]> splitKeys = new ArrayList<>();
-        long overlapBytes = 0;
-        for (TableChunkDescriptor chunk : findOverlap(new SortedRun(selectLevel(chunks, outputLevel + 1)), inputs)) {
-            if (overlapBytes >= maxOverlapBytes && !UserTextRange.contains(chunk.firstKey())) {
-                splitKeys.add(chunk.firstKey());
-                overlapBytes = 0;
-            }
-            overlapBytes += chunk.sizeBytes();
-        }
-        return splitKeys;
+    /** Splits a chunk within its level. That bounds the merges of its parts, which also skip the chunks between them. */
+    private MergePlan planSplit(Candidate candidate) {
+        List<TableChunkDescriptor> overlap = candidate.overlap();
+        List<byte[]> splitKeys =
+                Lists.partition(overlap, Math.ceilDiv(overlap.size(), settings.levelSizeRatio())).stream()
+                        .skip(1)
+                        .map(part -> part.getFirst().firstKey())
+                        .toList();
+        int level = candidate.source().level();
+        return new MergePlan(
+                List.of(candidate.source()), level, splitKeys.size() + 1, splitKeys, findDeeperChunks(level));
     }
 
     /** Returns the chunks of {@code target} within the smallest key range that covers {@code sources}. */
     private static List<TableChunkDescriptor> findOverlap(SortedRun target, List<TableChunkDescriptor> sources) {
         return target.findOverlappingChunks(
-                sources.stream()
-                        .map(TableChunkDescriptor::firstKey)
-                        .min(Row.KEY_ORDER)
-                        .orElseThrow(),
-                sources.stream()
-                        .map(TableChunkDescriptor::lastKey)
-                        .max(Row.KEY_ORDER)
-                        .orElseThrow());
+                Collections.min(Lists.transform(sources, TableChunkDescriptor::firstKey), Row.KEY_ORDER),
+                Collections.max(Lists.transform(sources, TableChunkDescriptor::lastKey), Row.KEY_ORDER));
     }
 
-    private static List<TableChunkDescriptor> selectLevel(List<TableChunkDescriptor> chunks, int level) {
-        return chunks.stream().filter(chunk -> chunk.level() == level).toList();
+    private List<TableChunkDescriptor> findDeeperChunks(int level) {
+        return levels.tailMap(level + 1).values().stream().flatMap(List::stream).toList();
+    }
+
+    private List<TableChunkDescriptor> getLevel(int level) {
+        return levels.getOrDefault(level, List.of());
     }
 
     static long sumSizeBytes(List<TableChunkDescriptor> chunks) {
         return chunks.stream().mapToLong(TableChunkDescriptor::sizeBytes).sum();
+    }
+
+    /** A chunk, and the chunks of the next level in its key range. */
+    private record Candidate(TableChunkDescriptor source, List<TableChunkDescriptor> overlap) {
+        /** The source's own age is not enough: merges from above can renew it indefinitely. */
+        TableKey findOldestKey() {
+            return Stream.concat(Stream.of(source), overlap.stream())
+                    .map(TableChunkDescriptor::key)
+                    .min(WRITE_ORDER)
+                    .orElseThrow();
+        }
     }
 }

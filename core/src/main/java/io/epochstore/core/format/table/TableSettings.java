@@ -28,7 +28,7 @@ public record TableSettings(
         checkArgument(levelSizeRatio >= 2, "levelSizeRatio %s is below 2", levelSizeRatio);
     }
 
-    /** Returns the size above which {@code level}, which is at least 1, is merged into the next level. */
+    /** Returns the largest capacity of {@code level}, which is at least 1. */
     long getLevelCapacityBytes(int level) {
         return LongMath.saturatedMultiply(level1SizeBytes, LongMath.saturatedPow(levelSizeRatio, level - 1));
     }

@@ -1,9 +1,12 @@
 package io.epochstore.core.format.table;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Lists;
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
@@ -31,15 +34,11 @@ import java.util.stream.IntStream;
 public final class TableStore {
     private static final int MAX_CONCURRENT_UPLOADS = 2;
 
-    /** Prototype of dropping by range: an ideal filter, which costs no lookup. */
-    public Predicate<byte[]> isTruncated = _ -> false;
-
     private final ContainerStore store;
     private final Scheduler scheduler;
     private final BlockCache cache;
     private final TableSettings settings;
     private final BlockLoader loader;
-    private final MergePolicy mergePolicy;
 
     public TableStore(ContainerStore store, Scheduler scheduler, BlockCache cache, TableSettings settings) {
         this.store = store;
@@ -47,7 +46,6 @@ public final class TableStore {
         this.cache = cache;
         this.settings = settings;
         loader = new BlockLoader(store, scheduler, cache, settings);
-        mergePolicy = new MergePolicy(settings);
     }
 
     /** Returns a view of {@code chunks}. Makes no request. */
@@ -68,15 +66,14 @@ public final class TableStore {
 
     /** Returns the most urgent merge that has no damaged input. */
     public Optional<MergePlan> planMerge(List<TableChunkDescriptor> chunks, Predicate<TableKey> isDamaged) {
-        return mergePolicy
-                .planMerges(chunks)
+        return new MergePolicy(settings, chunks).planMerges()
                 .filter(plan -> plan.getInputKeys().stream().noneMatch(isDamaged))
                 .findFirst();
     }
 
     /** Returns whether flushes must wait for a merge, to bound the journal's size and the cost of a lookup. */
     public boolean isLevel0Full(List<TableChunkDescriptor> chunks) {
-        return mergePolicy.isLevel0Full(chunks);
+        return new MergePolicy(settings, chunks).isLevel0Full();
     }
 
     /** Returns the heap that {@link #merge} needs: its read-ahead, the uploads, and two copies of the chunk being encoded. */
@@ -103,32 +100,13 @@ public final class TableStore {
         }
         List<SortedRun> deeperRuns = SortedRun.groupChunks(plan.deeperChunks());
         Iterator<Row> rows = Iterators.filter(
-                new MergingIterator(sources), row -> !isTruncated.test(row.getKey()) && (!row.isTombstone() || mayContain(deeperRuns, row.getKey())));
-        // Equal shares avoid a small last output, which would take a journal entry for few rows.
-        List<byte[]> splitKeys = mergePolicy.findSplitKeys(plan.inputs(), plan.deeperChunks(), plan.outputLevel());
-        int targetSizeBytes = Math.toIntExact(
-                Math.ceilDiv(MergePolicy.sumSizeBytes(plan.inputs()), outputKeys.size() - splitKeys.size()));
-        return writeRun(rows, targetSizeBytes, splitKeys, outputKeys.iterator(), plan.outputLevel());
-    }
-
-    /** Returns the non-empty prefix of {@code rows} that crosses none of the ascending {@code splitKeys}. */
-    private static Iterator<Row> takeUntilSplit(PeekingIterator<Row> rows, List<byte[]> splitKeys) {
-        for (byte[] splitKey : splitKeys) {
-            if (Row.KEY_ORDER.compare(rows.peek().getKey(), splitKey) < 0) {
-                return new Iterator<>() {
-                    @Override
-                    public boolean hasNext() {
-                        return rows.hasNext() && Row.KEY_ORDER.compare(rows.peek().getKey(), splitKey) < 0;
-                    }
-
-                    @Override
-                    public Row next() {
-                        return rows.next();
-                    }
-                };
-            }
+                new MergingIterator(sources), row -> !row.isTombstone() || mayContain(deeperRuns, row.getKey()));
+        if (!plan.splitKeys().isEmpty()) {
+            return writeParts(Iterators.peekingIterator(rows), plan, outputKeys.iterator());
         }
-        return rows;
+        // Equal shares avoid a small last output, which would take a journal entry for few rows.
+        int targetSizeBytes = Math.toIntExact(Math.ceilDiv(MergePolicy.sumSizeBytes(plan.inputs()), outputKeys.size()));
+        return writeRun(rows, targetSizeBytes, outputKeys.iterator(), plan.outputLevel());
     }
 
     /**
@@ -138,7 +116,7 @@ public final class TableStore {
      */
     public List<TableChunkDescriptor> bulkLoad(Iterator<Row> sortedRows, Supplier<TableKey> keys) {
         var run =
-                new SortedRun(writeRun(sortedRows, settings.chunkSizeBytes(), List.of(), new KeySupply(keys), Integer.MAX_VALUE));
+                new SortedRun(writeRun(sortedRows, settings.chunkSizeBytes(), new KeySupply(keys), Integer.MAX_VALUE));
         long sizeBytes = MergePolicy.sumSizeBytes(run.chunks());
         int level = IntStream.iterate(1, candidate -> candidate + 1)
                 .filter(candidate -> sizeBytes < settings.getLevelCapacityBytes(candidate))
@@ -167,20 +145,36 @@ public final class TableStore {
 
     /** Splits {@code rows} into chunks, and overlaps encoding with uploads. The last of {@code keys} takes all remaining rows. */
     private List<TableChunkDescriptor> writeRun(
-            Iterator<Row> sortedRows, int targetSizeBytes, List<byte[]> splitKeys, Iterator<TableKey> keys, int level) {
-        PeekingIterator<Row> rows = Iterators.peekingIterator(sortedRows);
+            Iterator<Row> rows, int targetSizeBytes, Iterator<TableKey> keys, int level) {
         List<CompletableFuture<TableChunkDescriptor>> uploads = new ArrayList<>();
         while (rows.hasNext()) {
             TableKey key = keys.next();
-            EncodedChunk chunk = keys.hasNext()
-                    ? encodeChunk(takeUntilSplit(rows, splitKeys), targetSizeBytes, key, level)
-                    : encodeChunk(rows, Integer.MAX_VALUE, key, level);
+            EncodedChunk chunk = encodeChunk(rows, keys.hasNext() ? targetSizeBytes : Integer.MAX_VALUE, key, level);
             if (uploads.size() >= MAX_CONCURRENT_UPLOADS) {
                 scheduler.await(uploads.get(uploads.size() - MAX_CONCURRENT_UPLOADS));
             }
             uploads.add(scheduler.fork("table-upload", () -> uploadChunk(chunk)));
         }
         return uploads.stream().map(scheduler::await).toList();
+    }
+
+    /** Writes one chunk for each range between the split keys of {@code plan} that has a row. */
+    private List<TableChunkDescriptor> writeParts(PeekingIterator<Row> rows, MergePlan plan, Iterator<TableKey> keys) {
+        List<KeyBound> ends = new ArrayList<>(Lists.transform(plan.splitKeys(), KeyBound::before));
+        ends.add(_ -> true);
+        List<TableChunkDescriptor> parts = new ArrayList<>();
+        for (KeyBound end : ends) {
+            Iterator<Row> partRows = new AbstractIterator<>() {
+                @Override
+                protected @Nullable Row computeNext() {
+                    return rows.hasNext() && end.isAfter(rows.peek().getKey()) ? rows.next() : endOfData();
+                }
+            };
+            if (partRows.hasNext()) {
+                parts.add(uploadChunk(encodeChunk(partRows, Integer.MAX_VALUE, keys.next(), plan.outputLevel())));
+            }
+        }
+        return parts;
     }
 
     private EncodedChunk encodeChunk(Iterator<Row> rows, int targetSizeBytes, TableKey key, int level) {
