@@ -1,5 +1,13 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.TimeIndex;
+import io.epochstore.core.format.chunk.ChunkExtent;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +20,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final long SCHEDULING_MILLIS = 180_000;
+
     @Test
     void ageRetentionIsNeverEarlyAndBoundedlyLateAfterCompaction() {
         runScenario(cluster -> {
@@ -72,5 +83,84 @@ class RetentionTest {
             cluster.sleepMillis(10_000);
             assertThat(cluster.getStartOffset(container, writer)).isEqualTo(4);
         });
+    }
+
+    @Test
+    void scheduledSegmentExpiresUnderALaterOwner() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = writeScheduledSegment(cluster, first, new RetentionPolicy(HOUR_MILLIS, 0));
+            first.close();
+
+            Container second = cluster.openContainer("b");
+            cluster.sleepMillis(HOUR_MILLIS - SCHEDULING_MILLIS - 10_000);
+            assertThat(cluster.getStartOffset(second, writer)).isZero();
+            assertThat(cluster.runFsck().problems()).isEmpty();
+            cluster.sleepMillis(30_000);
+            assertThat(cluster.getStartOffset(second, writer)).isEqualTo(4);
+        });
+    }
+
+    @Test
+    void shorterPolicyAdvancesTheDueTime() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = writeScheduledSegment(cluster, container, new RetentionPolicy(HOUR_MILLIS, 0));
+            cluster.await(container.setRetention(writer.segmentId(), new RetentionPolicy(1000, 0)));
+            cluster.sleepMillis(30_000);
+            assertThat(cluster.getStartOffset(container, writer)).isEqualTo(4);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 0, 8", "0, 4, 4"})
+    void appendEnqueuesASegmentThatHadLeftTheQueue(long maxAgeMillis, long maxSizeBytes, long expectedOffset) {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = writeScheduledSegment(cluster, container, new RetentionPolicy(maxAgeMillis, maxSizeBytes));
+            cluster.append(container, writer.newAppend(2, "more"));
+            cluster.sleepMillis(30_000);
+            assertThat(cluster.getStartOffset(container, writer)).isEqualTo(expectedOffset);
+        });
+    }
+
+    @Test
+    void policyChangeSurvivesThePendingRescheduleOfItsSegment() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, new RetentionPolicy(HOUR_MILLIS, 0));
+            cluster.append(container, writer.newAppend(1, "data"));
+            cluster.await(container.checkpointNow());
+            // One pass computes the due time. Its transaction follows the next checkpoint in the same publication.
+            cluster.sleepMillis(6000);
+            cluster.await(container.setRetention(writer.segmentId(), new RetentionPolicy(1000, 0)));
+            cluster.await(container.checkpointNow());
+            cluster.sleepMillis(30_000);
+            assertThat(cluster.getStartOffset(container, writer)).isEqualTo(4);
+        });
+    }
+
+    @Test
+    void segmentOfTablesWithoutAQueueExpires() {
+        runScenario(cluster -> {
+            long segmentId = Format.MAX_CONTAINERS + TestCluster.CONTAINER_ID;
+            long timeMillis = cluster.simulation.getTimeMillis();
+            var policy = new RetentionPolicy(HOUR_MILLIS, 0);
+            var chunk = new SegmentChunkKey(TestCluster.CONTAINER_ID, Format.FIRST_EPOCH, segmentId, 0, 0);
+            cluster.preloadSegment(
+                    new SegmentRow(segmentId, "truck", 0, SegmentRow.State.SEALED, 0, 4, policy, timeMillis),
+                    List.of(ExtentRow.of(ChunkExtent.ofSegmentChunk(chunk, 4), TimeIndex.of(4, timeMillis))));
+            Container container = cluster.openContainer("a");
+            cluster.sleepMillis(HOUR_MILLIS + 30_000);
+            assertThat(cluster.await(container.getSegmentInfo(segmentId)).startOffset()).isEqualTo(4);
+        });
+    }
+
+    /** Appends four bytes, and waits until retention no longer polls the segment. */
+    private static Writer writeScheduledSegment(TestCluster cluster, Container container, RetentionPolicy policy) {
+        Writer writer = cluster.createSegment(container, policy);
+        cluster.append(container, writer.newAppend(1, "data"));
+        cluster.sleepMillis(SCHEDULING_MILLIS);
+        return writer;
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.format;
 
+import java.util.EnumSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -258,7 +259,7 @@ record SampleObjects(long base) {
 
     private void writeTableChunk(TableStore tables) {
         MetadataBatch rows = new MetadataView(CONTAINER_ID, tables.openView(List.of())).newBatch();
-        for (Counter counter : Counter.values()) {
+        for (Counter counter : EnumSet.range(Counter.NEXT_SERIAL, Counter.GARBAGE_BYTES)) {
             rows.putCounter(counter, base);
         }
         rows.putAuditState(new byte[] {1, 2});

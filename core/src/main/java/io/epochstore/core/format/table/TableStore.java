@@ -1,5 +1,6 @@
 package io.epochstore.core.format.table;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Lists;
@@ -167,7 +168,7 @@ public final class TableStore {
             Iterator<Row> partRows = new AbstractIterator<>() {
                 @Override
                 protected @Nullable Row computeNext() {
-                    return rows.hasNext() && end.isAfter(rows.peek().getKey()) ? rows.next() : endOfData();
+                    return rows.hasNext() && end.isAfter(requireNonNull(rows.peek()).getKey()) ? rows.next() : endOfData();
                 }
             };
             if (partRows.hasNext()) {

@@ -1,5 +1,8 @@
 package io.epochstore.core.tools.fsck;
 
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.metadata.RetentionRow;
+import io.epochstore.core.format.metadata.Counter;
 import static io.epochstore.core.tools.fsck.SampleStore.LIVE_PACK;
 import static io.epochstore.core.tools.fsck.SampleStore.SEGMENT_ID;
 import static io.epochstore.core.tools.fsck.SampleStore.createSegmentRow;
@@ -114,6 +117,21 @@ class FsckTest {
 
         assertThat(damaged.runFsck(FsckOptions.FULL).problems())
                 .anyMatch(problem -> problem.detail().contains("no pending mark"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1000, 0", "1001, 1", RetentionRow.NEVER + ", 1"})
+    void reportsASegmentThatRetentionWouldVisitLate(long dueTimeMillis, int expectedProblemCount) {
+        var store = new SampleStore(rows -> {
+            var policy = new RetentionPolicy(1000, 0);
+            rows.putSegment(new SegmentRow(SEGMENT_ID, "truck", 0, SegmentRow.State.OPEN, 10, 300, policy, 0));
+            rows.putCounter(Counter.RETENTION_BACKFILL, Long.MAX_VALUE);
+            rows.rescheduleRetention(List.of(new RetentionRow(dueTimeMillis, SEGMENT_ID)));
+        });
+
+        assertThat(store.runFsck(FsckOptions.FULL).problems())
+                .hasSize(expectedProblemCount)
+                .allMatch(problem -> problem.detail().contains("retention queue"));
     }
 
     @Test
