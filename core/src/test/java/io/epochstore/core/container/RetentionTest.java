@@ -1,23 +1,23 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.format.layout.Format;
-import io.epochstore.core.format.layout.SegmentChunkKey;
-import io.epochstore.core.format.metadata.SegmentRow;
-import io.epochstore.core.format.metadata.ExtentRow;
-import io.epochstore.core.format.metadata.TimeIndex;
-import io.epochstore.core.format.chunk.ChunkExtent;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.TimeIndex;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetentionTest {
     private static final long HOUR_MILLIS = 3_600_000;
@@ -152,7 +152,8 @@ class RetentionTest {
                     List.of(ExtentRow.of(ChunkExtent.ofSegmentChunk(chunk, 4), TimeIndex.of(4, timeMillis))));
             Container container = cluster.openContainer("a");
             cluster.sleepMillis(HOUR_MILLIS + 30_000);
-            assertThat(cluster.await(container.getSegmentInfo(segmentId)).startOffset()).isEqualTo(4);
+            assertThat(cluster.await(container.getSegmentInfo(segmentId)).startOffset())
+                    .isEqualTo(4);
         });
     }
 

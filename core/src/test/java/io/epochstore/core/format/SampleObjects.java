@@ -1,6 +1,5 @@
 package io.epochstore.core.format;
 
-import java.util.EnumSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -51,6 +50,7 @@ import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.TrackingAllocator;
 import io.netty.buffer.Unpooled;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;

@@ -1,9 +1,8 @@
 package io.epochstore.core.format.metadata;
 
-import java.util.Optional;
-import com.google.common.collect.Lists;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.PackKey;
@@ -14,6 +13,7 @@ import io.epochstore.core.format.table.WriteBatch;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /** Changes to one version of the tables. Its reads see its own writes. Changes of packs and garbage may block. Not thread-safe. */
 public final class MetadataBatch extends MetadataView {

@@ -158,7 +158,8 @@ public sealed class MetadataView permits MetadataBatch {
     /** Scans the retention queue from {@code first} on, up to the entries that are due at {@code maxDueTimeMillis}. */
     public Stream<RetentionRow> scanRetentionQueue(RetentionRow first, long maxDueTimeMillis) {
         return rows.scan(first.encodeKey(), Table.RETENTION_QUEUE.getEnd(maxDueTimeMillis))
-                .map(row -> new RetentionRow(codec.decodeKeyField(row.getKey(), 0), codec.decodeKeyField(row.getKey(), 1)));
+                .map(row ->
+                        new RetentionRow(codec.decodeKeyField(row.getKey(), 0), codec.decodeKeyField(row.getKey(), 1)));
     }
 
     List<Optional<Long>> getRetentionTimes(List<Long> segmentIds) {

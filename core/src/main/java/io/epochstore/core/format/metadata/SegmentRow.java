@@ -1,9 +1,9 @@
 package io.epochstore.core.format.metadata;
 
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.api.RetentionPolicy;
+import java.util.Optional;
 
 /**
  * A segment as of a checkpoint. Extents cover every offset from {@code startOffset} to {@code length}, unless it is deleted.

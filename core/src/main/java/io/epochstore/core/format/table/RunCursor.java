@@ -1,6 +1,5 @@
 package io.epochstore.core.format.table;
 
-import java.util.function.Consumer;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.table.BlockLoader.CacheMode;
 import io.epochstore.core.format.table.BlockLoader.Window;
@@ -8,6 +7,7 @@ import io.epochstore.runtime.Futures;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,13 +1,12 @@
 package io.epochstore.core.format.table;
 
-import static java.util.Objects.requireNonNull;
-import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.PeekingIterator;
-import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.PeekingIterator;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
@@ -25,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes the table chunks of one container. Thread-safe.
@@ -67,7 +67,8 @@ public final class TableStore {
 
     /** Returns the most urgent merge that has no damaged input. */
     public Optional<MergePlan> planMerge(List<TableChunkDescriptor> chunks, Predicate<TableKey> isDamaged) {
-        return new MergePolicy(settings, chunks).planMerges()
+        return new MergePolicy(settings, chunks)
+                .planMerges()
                 .filter(plan -> plan.getInputKeys().stream().noneMatch(isDamaged))
                 .findFirst();
     }
@@ -168,7 +169,10 @@ public final class TableStore {
             Iterator<Row> partRows = new AbstractIterator<>() {
                 @Override
                 protected @Nullable Row computeNext() {
-                    return rows.hasNext() && end.isAfter(requireNonNull(rows.peek()).getKey()) ? rows.next() : endOfData();
+                    return rows.hasNext()
+                                    && end.isAfter(requireNonNull(rows.peek()).getKey())
+                            ? rows.next()
+                            : endOfData();
                 }
             };
             if (partRows.hasNext()) {

@@ -1,8 +1,5 @@
 package io.epochstore.core.format.table;
 
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -13,12 +10,15 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -63,7 +63,8 @@ public final class TableView {
                 .toList();
         List<CompletableFuture<?>> loads = new ArrayList<>();
         List<RunCursor> cursors = openCursors(loads::add);
-        List<List<CompletableFuture<Optional<Row>>>> lookups = new ArrayList<>(Collections.nCopies(keys.size(), List.of()));
+        List<List<CompletableFuture<Optional<Row>>>> lookups =
+                new ArrayList<>(Collections.nCopies(keys.size(), List.of()));
         for (int index : sortedIndexes) {
             while (loads.size() >= MAX_CONCURRENT_LOOKUPS) {
                 scheduler.awaitCompletion(CompletableFuture.anyOf(loads.toArray(CompletableFuture<?>[]::new)));

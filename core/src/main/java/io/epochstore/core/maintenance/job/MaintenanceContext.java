@@ -40,7 +40,12 @@ public record MaintenanceContext(
     public <K, V> List<V> lookUpInParallel(String taskName, List<K> keys, Function<K, V> lookup) {
         // Adjacent keys often share a table block, so tasks that took turns would all wait for the same GET.
         List<List<K>> slices = Lists.partition(keys, Math.max(1, Math.ceilDiv(keys.size(), MAX_CONCURRENT_LOOKUPS)));
-        List<List<V>> results = Parallel.map(getScheduler(), taskName, MAX_CONCURRENT_LOOKUPS, slices, slice -> slice.stream().map(lookup).toList());
+        List<List<V>> results = Parallel.map(
+                getScheduler(),
+                taskName,
+                MAX_CONCURRENT_LOOKUPS,
+                slices,
+                slice -> slice.stream().map(lookup).toList());
         return results.stream().flatMap(List::stream).toList();
     }
 

@@ -99,7 +99,8 @@ public final class RetentionEnforcer {
         truncateSegments(evaluations);
 
         List<Evaluation> changes = evaluations.stream()
-                .filter(evaluation -> evaluation.dueTimeMillis() != evaluation.entry().dueTimeMillis())
+                .filter(evaluation ->
+                        evaluation.dueTimeMillis() != evaluation.entry().dueTimeMillis())
                 .toList();
         boolean hasBacklog = entries.size() >= settings.batchSize() || !queueComplete;
         if (!changes.isEmpty() && (mayReschedule || hasBacklog)) {
@@ -189,7 +190,8 @@ public final class RetentionEnforcer {
             evaluation
                     .segment()
                     .filter(segment -> offset > segment.startOffset())
-                    .map(segment -> context.host().truncateForRetention(segment.segmentId(), offset, segment.retention()))
+                    .map(segment ->
+                            context.host().truncateForRetention(segment.segmentId(), offset, segment.retention()))
                     .ifPresent(truncations::add);
         }
         context.getScheduler().await(CompletableFuture.allOf(truncations.toArray(CompletableFuture<?>[]::new)));
@@ -197,7 +199,10 @@ public final class RetentionEnforcer {
 
     private void rescheduleSegments(List<Evaluation> changes, boolean hasBacklog) {
         // After a step back of the clock, a new due time can precede the head.
-        headTimeMillis = changes.stream().mapToLong(Evaluation::dueTimeMillis).filter(due -> due != IMMEDIATELY).reduce(headTimeMillis, Math::min);
+        headTimeMillis = changes.stream()
+                .mapToLong(Evaluation::dueTimeMillis)
+                .filter(due -> due != IMMEDIATELY)
+                .reduce(headTimeMillis, Math::min);
         // A discarded batch fills the block cache: a table read in the transaction delays checkpoints.
         var _ = readRows(rows -> writeDueTimes(rows.newBatch(), changes));
         if (hasBacklog) {
@@ -209,8 +214,8 @@ public final class RetentionEnforcer {
     }
 
     private static MetadataBatch writeDueTimes(MetadataBatch rows, List<Evaluation> changes) {
-        List<Optional<SegmentRow>> currentRows =
-                rows.getSegments(Lists.transform(changes, change -> change.entry().segmentId()));
+        List<Optional<SegmentRow>> currentRows = rows.getSegments(
+                Lists.transform(changes, change -> change.entry().segmentId()));
         List<RetentionRow> entries = new ArrayList<>();
         for (int index = 0; index < changes.size(); index++) {
             Evaluation change = changes.get(index);
@@ -218,7 +223,8 @@ public final class RetentionEnforcer {
             // The entry that a checkpoint has added since the evaluation must survive.
             if (current.isEmpty() || !current.get().affectsRetention(change.segment())) {
                 entries.add(new RetentionRow(
-                        current.isEmpty() ? NEVER : change.dueTimeMillis(), change.entry().segmentId()));
+                        current.isEmpty() ? NEVER : change.dueTimeMillis(),
+                        change.entry().segmentId()));
             }
         }
         rows.rescheduleRetention(entries);

@@ -1,9 +1,5 @@
 package io.epochstore.core.read.query;
 
-import java.util.LinkedHashMap;
-import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
@@ -23,15 +19,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Answers the read-only requests of {@link io.epochstore.core.api.SegmentStore}. Thread-safe; methods block.
@@ -94,7 +90,8 @@ public final class SegmentQueries {
         }
         // The blocks of a page may not fit in the cache, so only the rows that the log changes are loaded again.
         segments.putAll(snapshot.loadSegments(Stream.concat(
-                        segments.keySet().stream().filter(id -> !snapshot.findSections(id).isEmpty()),
+                        segments.keySet().stream()
+                                .filter(id -> !snapshot.findSections(id).isEmpty()),
                         changes.values().stream().flatMap(Optional::stream))
                 .toList()));
         return segments.values().stream()

@@ -1,7 +1,5 @@
 package io.epochstore.core.state.segment;
 
-import java.util.HashMap;
-import io.epochstore.core.format.metadata.SegmentRow;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
@@ -11,7 +9,9 @@ import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.WriterRow;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -106,7 +106,8 @@ public final class ChangedRows {
                     }
                 }
             }
-            segments.forEach((segmentId, segment) -> output.prepareBatch().updateSegment(Optional.ofNullable(storedRows.get(segmentId)), segment.toRow()));
+            segments.forEach((segmentId, segment) -> output.prepareBatch()
+                    .updateSegment(Optional.ofNullable(storedRows.get(segmentId)), segment.toRow()));
         } while (page.advance());
     }
 

@@ -100,7 +100,7 @@ public final class Fsck {
                 new ExtentCheck(context).verifySegments(segments);
                 new PackCheck(context).verifyPacks();
                 new MarkingCheck(context).verifyPendingMarks();
- new RetentionCheck(context).verifyQueue();
+                new RetentionCheck(context).verifyQueue();
                 context.inspector()
                         .runQuery(version -> version.metadata()
                                 .scanQuarantine()

@@ -23,7 +23,8 @@ record RetentionCheck(CheckContext context) {
 
     private static List<SegmentRow> findLateSegments(MetadataView rows) {
         long endSegmentId = rows.getCounter(Counter.RETENTION_BACKFILL);
-        Map<Long, Long> dueTimes = rows.scanRetentionQueue(new RetentionRow(RetentionRow.IMMEDIATELY, 0), RetentionRow.NEVER)
+        Map<Long, Long> dueTimes = rows.scanRetentionQueue(
+                        new RetentionRow(RetentionRow.IMMEDIATELY, 0), RetentionRow.NEVER)
                 .collect(Collectors.toMap(RetentionRow::segmentId, RetentionRow::dueTimeMillis, Math::min));
         return rows.scanSegments(0)
                 .takeWhile(segment -> segment.segmentId() < endSegmentId)

@@ -1,15 +1,15 @@
 package io.epochstore.core.tools.fsck;
 
-import io.epochstore.core.api.RetentionPolicy;
-import io.epochstore.core.format.metadata.RetentionRow;
-import io.epochstore.core.format.metadata.Counter;
 import static io.epochstore.core.tools.fsck.SampleStore.LIVE_PACK;
 import static io.epochstore.core.tools.fsck.SampleStore.SEGMENT_ID;
 import static io.epochstore.core.tools.fsck.SampleStore.createSegmentRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.PackRow;
+import io.epochstore.core.format.metadata.RetentionRow;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.TimeIndex;
 import java.util.List;
