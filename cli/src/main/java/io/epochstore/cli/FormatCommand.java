@@ -1,5 +1,9 @@
 package io.epochstore.cli;
 
+import io.epochstore.core.bucket.BucketEditor;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.cli.config.BucketSafetyOption;
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.cli.config.StoreOption;
@@ -21,7 +25,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** Writes the cluster record. */
+/** Writes the cluster record, and the first bucket record if there are log buckets. */
 @Command(name = "format", description = "Create a cluster in the store. Deletes nothing, and is safe to run again.")
 final class FormatCommand implements Runnable {
     @Spec
@@ -38,7 +42,13 @@ final class FormatCommand implements Runnable {
             description = "The number of containers. It cannot change later.")
     private int containerCount;
 
-    @Option(names = "--if-absent", description = "Accept an existing cluster even if its container count differs.")
+    @Option(names = "--log-store", paramLabel = "URI", description = "One or three comma-separated buckets for the log. By default it is in the buckets of --store.")
+    private @Nullable String logUris;
+
+    @Mixin
+    private BucketSafetyOption safety;
+
+    @Option(names = "--if-absent", description = "Accept an existing cluster even if its container count or log buckets differ.")
     private boolean ifAbsent;
 
     @Override
@@ -49,6 +59,8 @@ final class FormatCommand implements Runnable {
                     "--containers must be between 1 and " + Coordinator.MAX_CONTAINERS + ", but is " + containerCount);
         }
         List<StoreUri> uris = store.parseUris();
+        List<StoreUri> logBuckets = logUris == null ? List.of() : StoreUri.parseList(logUris);
+        checkArgument(BucketEditor.LOG_BUCKET_COUNTS.contains(logBuckets.size()), "--log-store must list 1 or 3 buckets, but lists %s", logBuckets.size());
         Environment environment = SystemEnvironment.create();
         try (S3Stores stores = S3Stores.open(uris, environment, ByteBufAllocator.DEFAULT, "format")) {
             List<ObjectStore> buckets = stores.getRetryingBuckets();
@@ -65,11 +77,22 @@ final class FormatCommand implements Runnable {
                 cluster = rereader.rereadOnFailure(
                         () -> ClusterRecord.format(buckets, bucketNames, containerCount, environment.random()));
             }
+            if (!logBuckets.isEmpty()) {
+                addLogBuckets(new BucketEditor(cluster, buckets, stores::openBucket, environment), logBuckets, environment);
+            }
             spec.commandLine()
                     .getOut()
                     .printf(
                             "%s cluster %s with %d containers%n",
                             formatted ? "Found existing" : "Created", cluster.clusterId(), cluster.containerCount());
         }
+    }
+
+    private void addLogBuckets(BucketEditor editor, List<StoreUri> uris, Environment environment) {
+        if (ifAbsent && editor.readRecord().number() > 0) {
+            return;
+        }
+        safety.verifyNewBuckets(uris, environment);
+        editor.changeBuckets(BucketRecord.Role.LOG, uris.stream().map(StoreUri::toString).toList(), List.of());
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.cli;
 
+import io.epochstore.cli.store.BucketCommands;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -41,6 +42,7 @@ public final class Main {
             SegmentCommands.class,
             ContainerCommands.class,
             ClusterCommands.class,
+            BucketCommands.class,
             GcCommands.class,
             CommandLine.HelpCommand.class,
             EmulatorCommand.class);

@@ -1,5 +1,6 @@
 package io.epochstore.server;
 
+import io.epochstore.core.bucket.BucketConnector;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.Member;
@@ -42,7 +43,7 @@ public final class Node implements AutoCloseable {
     private Node(
             NodeConfig config,
             ClusterRecord cluster,
-            List<ObjectStore> buckets,
+            List<ObjectStore> buckets, BucketConnector bucketConnector,
             EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
         String clusterId = cluster.clusterId().toString();
@@ -63,8 +64,7 @@ public final class Node implements AutoCloseable {
                 eventLoops::executeAfterCurrentTask,
                 allocator,
                 registry,
-                buckets,
-                new CuratorSession(config.zookeeper(), config.zookeeperSecurity()),
+buckets, bucketConnector,                new CuratorSession(config.zookeeper(), config.zookeeperSecurity()),
                 new NettyPeerChannelFactory(eventLoops, config.bindAddress().getAddress(), config.security()));
         this.assembly = new NodeAssembly(
                 self, httpListener.getUrl(self.getClientAddress()), cluster, config.containerConfig(), platform);
@@ -76,16 +76,16 @@ public final class Node implements AutoCloseable {
     /**
      * Starts a node, which joins its cluster in the background.
      *
-     * @param buckets in the cluster's order; each makes a single attempt for a call, and outlives the node
+     * @param buckets the format buckets in order; each makes a single attempt for a call, and outlives the node
      * @param eventLoops closed with the node; {@code buckets} should share them, so that a commit stays on one thread
      */
     public static Node start(
             NodeConfig config,
             ClusterRecord cluster,
-            List<ObjectStore> buckets,
+            List<ObjectStore> buckets, BucketConnector bucketConnector,
             EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
-        var node = new Node(config, cluster, buckets, eventLoops, allocator);
+        var node = new Node(config, cluster, buckets, bucketConnector, eventLoops, allocator);
         try {
             node.server.startServices(node.assembly.getServices());
             node.monitoring.startServing(node.httpListener);

@@ -71,9 +71,9 @@ public final class NodeAssembly {
         Scheduler scheduler = environment.scheduler();
         ByteBufAllocator allocator = platform.allocator();
         MeterRegistry registry = platform.registry();
-        this.storeMonitor = new StoreMonitor(platform.buckets(), scheduler, registry);
+        this.storeMonitor = new StoreMonitor(cluster, platform.buckets(), platform.bucketConnector(), environment, registry);
         var containers = new ContainerRuntime(
-                environment, storeMonitor.getStore(), allocator, cluster, self.getNodeId(), config);
+                environment, storeMonitor.getBuckets(), allocator, cluster, self.getNodeId(), config);
         var coordinator = new Coordinator(platform.zooKeeper(), environment, clusterId, cluster.containerCount(), self);
         this.retentionPause =
                 new RetentionPauseReplicator(coordinator, storeMonitor.getStore(), cluster.clusterId(), environment);
@@ -140,6 +140,7 @@ public final class NodeAssembly {
 
     /** Blocks until {@code warmUp} has completed, and then joins the cluster in the background. */
     public void joinCluster(CompletableFuture<?> warmUp) {
+        storeMonitor.getBuckets().loadRecord();
         RetentionPause storedPause = retentionPause.readStoredSetting();
         context.scheduler().await(warmUp);
         Futures.addListener(identity.getFailure(), host::close);

@@ -1,5 +1,6 @@
 package io.epochstore.server;
 
+import io.epochstore.core.bucket.BucketConnector;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.server.assignment.ZooKeeperSession;
@@ -14,7 +15,7 @@ import java.util.concurrent.Executor;
  *
  * @param agentEnvironment has a thread of its own for its executors, so that no request delays a heartbeat
  * @param flushExecutor runs a task after the current task of the calling thread
- * @param buckets in the cluster's order; each makes a single attempt for a call, and outlives the node
+ * @param buckets the format buckets in order; each makes a single attempt for a call, and outlives the node
  */
 public record NodePlatform(
         Environment environment,
@@ -22,6 +23,6 @@ public record NodePlatform(
         Executor flushExecutor,
         ByteBufAllocator allocator,
         MeterRegistry registry,
-        List<ObjectStore> buckets,
+        List<ObjectStore> buckets, BucketConnector bucketConnector,
         ZooKeeperSession zooKeeper,
         PeerChannelFactory peerChannels) {}

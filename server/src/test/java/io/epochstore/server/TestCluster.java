@@ -1,5 +1,6 @@
 package io.epochstore.server;
 
+import io.epochstore.core.bucket.BucketConnector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -161,7 +162,7 @@ final class TestCluster implements AutoCloseable {
                 Node.start(
                         config,
                         clusterRecord,
-                        List.of(bucket),
+                        List.of(bucket), BucketConnector.NONE,
                         new EventLoopPool("event-loop", eventLoopCount),
                         allocator));
     }

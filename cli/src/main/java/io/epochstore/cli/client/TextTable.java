@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Formats rows as aligned columns. */
-final class TextTable {
+public final class TextTable {
     private TextTable() {}
 
     static String formatMegabytes(long bytes) {
@@ -17,7 +17,7 @@ final class TextTable {
     }
 
     /** Aligns {@code rows} under the space-separated {@code header}. A row may omit its last cells. */
-    static String formatTable(String header, Stream<List<Object>> rows) {
+    public static String formatTable(String header, Stream<List<Object>> rows) {
         List<List<String>> cells = Stream.concat(
                         Stream.of(Splitter.on(' ').splitToList(header)),
                         rows.map(row -> row.stream().map(Object::toString).toList()))

@@ -12,14 +12,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Which buckets a node accepts, and when it repeats a slow request to them. */
 public final class BucketOptions {
-    @Option(
-            names = "--accept-unsafe-bucket",
-            description = "Start although the server or a bucket setting loses data, leaks space or cannot be read.")
-    private boolean unsafeBucketAccepted;
+    @Mixin
+    private BucketSafetyOption safety;
 
     // A short fixed delay lowers the 99th percentile of small reads, and of appends to a fast store, by about 6%. It is
     // off because it adds about 5% to the requests. Set it where latency matters more than their cost. See
@@ -35,15 +34,7 @@ public final class BucketOptions {
     /** Returns the cluster record, or throws if a node must not serve from {@code stores}. Blocks. */
     public ClusterRecord verifyBuckets(S3Stores stores, Environment environment) {
         ClusterRecord cluster = ClusterRecord.loadAndVerify(stores.getRetryingBuckets(), environment);
-        CompletableFuture<List<String>> inspection =
-                environment.scheduler().fork("inspect-store", () -> inspectStore(stores));
-        stores.verifyAtomicCreate();
-        List<String> findings = environment.scheduler().await(inspection);
-        checkArgument(
-                findings.isEmpty() || unsafeBucketAccepted,
-                "%s; correct the store, its settings or its permissions, or pass --accept-unsafe-bucket",
-                String.join("; ", findings));
-        findings.forEach(finding -> LoggerFactory.getLogger(BucketOptions.class).warn("{}", finding));
+        safety.verifySafety(stores, ClusterRecord.KEY, environment);
         return cluster;
     }
 
@@ -51,17 +42,4 @@ public final class BucketOptions {
         return hedgeDelay;
     }
 
-    private List<String> inspectStore(S3Stores stores) {
-        List<String> findings = new ArrayList<>();
-        try {
-            findings.addAll(stores.findUnsafeServers());
-            findings.addAll(stores.findUnsafeSettings(ClusterRecord.KEY));
-        } catch (ObjectStoreException failure) {
-            if (!unsafeBucketAccepted) {
-                throw failure;
-            }
-            findings.add("cannot check the store: " + failure.getMessage());
-        }
-        return findings;
-    }
 }

@@ -1,35 +1,55 @@
 package io.epochstore.cli.store;
 
-import io.epochstore.cli.config.StoreOption;
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.netty.buffer.ByteBufAllocator;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
-import io.epochstore.core.format.layout.Rereader;
-import io.epochstore.core.tools.inspect.StoredSegment;
-import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.objectstore.s3.S3Stores;
-import io.epochstore.protocol.Routing;
+import java.time.Duration;
 import io.epochstore.runtime.Environment;
-import io.epochstore.runtime.SystemEnvironment;
-import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
+import io.epochstore.core.bucket.MonitoredBuckets;
+import io.epochstore.objectstore.ObjectStore;
 import java.util.Optional;
+import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.protocol.Routing;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.cli.config.StoreOption;
+import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.runtime.SystemEnvironment;
+import static com.google.common.base.Preconditions.checkState;
+import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
+import io.epochstore.core.format.layout.BucketRecord.Role;
+import io.epochstore.core.format.layout.BucketRecord.State;
 
 /**
  * The open buckets of a formatted cluster.
  *
- * @param objects the striped store, with bounded retries
+ * @param objects consists of all buckets, with bounded retries
+ * @param unusableBuckets the added buckets that gave no answer, or not the right identity
  */
-record ClusterStore(S3Stores stores, ObjectStore objects, ClusterRecord cluster, Environment environment)
+record ClusterStore(S3Stores stores, ObjectStore objects, BucketDirectory buckets, List<Integer> unusableBuckets, ClusterRecord cluster, Environment environment)
         implements AutoCloseable {
-    /** Connects to the store and reads its cluster record. */
+    private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Connects to the store, reads its cluster record and verifies its added buckets. */
     static ClusterStore open(StoreOption option, String clientName) {
         Environment environment = SystemEnvironment.create();
         S3Stores stores = S3Stores.open(option.parseUris(), environment, ByteBufAllocator.DEFAULT, clientName);
         try {
             ClusterRecord cluster = ClusterRecord.load(stores.getRetryingBuckets(), Rereader.withBackoff(environment));
-            return new ClusterStore(stores, stores.getRetryingStore(), cluster, environment);
+            var buckets = new MonitoredBuckets(cluster, stores.getBuckets(), stores::openBucket, environment);
+            buckets.loadRecord();
+            return new ClusterStore(stores, buckets.getRetryingStore(), buckets, buckets.findUnusableBuckets(VERIFICATION_TIMEOUT), cluster, environment);
         } catch (RuntimeException failure) {
             stores.close();
             throw failure;
+        }
+    }
+
+    /** Throws if an active bucket is unusable, for a command that would take its objects for lost. */
+    void requireActiveBuckets() {
+        for (int index : unusableBuckets) {
+            checkState(buckets.getRecord().getState(index) != State.ACTIVE, "bucket %s is unreachable; restore it, or run 'epochstore bucket replace' if it is a lost log bucket", index);
         }
     }
 
@@ -37,12 +57,12 @@ record ClusterStore(S3Stores stores, ObjectStore objects, ClusterRecord cluster,
         return ClusterRecord.readIntent(stores.getRetryingBuckets().getFirst());
     }
 
+    ContainerStore openContainer(int containerId) {
+        return new ContainerStore(objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
+    }
+
     StoredSegment openSegment(String name) {
-        int containerId = Routing.getContainerOfName(name, cluster.containerCount());
-        return new StoredSegment(
-                new ContainerStore(objects, cluster.clusterId(), containerId, Rereader.withBackoff(environment)),
-                environment,
-                name);
+        return new StoredSegment(openContainer(Routing.getContainerOfName(name, cluster.containerCount())), environment, name);
     }
 
     @Override

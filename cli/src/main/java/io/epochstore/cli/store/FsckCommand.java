@@ -58,7 +58,7 @@ public final class FsckCommand implements Callable<Integer> {
 
     private FsckReport checkStore(FsckOptions options) {
         try (ClusterStore source = ClusterStore.open(store, "fsck")) {
-            var fsck = new Fsck(source.objects(), source.cluster(), source.environment(), options);
+            var fsck = new Fsck(source.objects(), source.buckets(), source.cluster(), source.environment(), options);
             try (var _ = new ProgressReporter(spec, () -> formatProgress(fsck.getProgress(), source.cluster()))) {
                 return fsck.run();
             }

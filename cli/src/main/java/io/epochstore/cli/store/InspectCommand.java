@@ -1,5 +1,6 @@
 package io.epochstore.cli.store;
 
+import io.epochstore.core.format.layout.BucketRecords;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.cli.output.CommandFailedException;
@@ -55,8 +56,11 @@ public final class InspectCommand implements Runnable {
                                     source.objects(), source.cluster().clusterId())
                             .readRecord(key)
                             .orElseThrow(this::createNotFoundError));
-                default ->
-                    inspectChunk(new ObjectDecoder(
+                case String key when key.matches(BucketRecords.KEY_PREFIX + "[1-9][0-9]{0,8}") ->
+                    printContent(new BucketRecords(source.objects(), source.cluster())
+                            .readRecord(Integer.parseInt(key.substring(BucketRecords.KEY_PREFIX.length())))
+                            .orElseThrow(this::createNotFoundError));
+default -> inspectChunk(new ObjectDecoder(
                             source.objects(),
                             source.cluster(),
                             source.environment().scheduler()));

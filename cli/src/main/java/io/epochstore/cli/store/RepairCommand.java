@@ -84,10 +84,11 @@ public final class RepairCommand implements Runnable {
                 .toList();
         var options = new RepairOptions(sampling.toFsckOptions(), keys, dryRun, releaseQuarantine);
         try (ClusterStore target = ClusterStore.open(store, "repair")) {
-            int containerCount = target.cluster().containerCount();
+            target.requireActiveBuckets();
+int containerCount = target.cluster().containerCount();
             List<Integer> selected = selectContainers(keys, containerCount);
             var repair = new Repair(
-                    target.objects(),
+                    target.objects(), target.buckets(),
                     target.cluster(),
                     target.environment(),
                     options,

@@ -1,5 +1,7 @@
 package io.epochstore.objectstore.s3;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.objectstore.BucketRouter;
@@ -36,6 +38,8 @@ public final class S3Stores implements AutoCloseable {
     private final List<ObjectStore> buckets;
     private final ObjectStore store;
     private final Environment environment;
+    private final Function<StoreUri, BucketClient> clientFactory;
+    private final Map<StoreUri, BucketClient> addedClients = new ConcurrentHashMap<>();
 
     private S3Stores(
             List<StoreUri> uris,
@@ -46,8 +50,7 @@ public final class S3Stores implements AutoCloseable {
             Runnable closeAction) {
         this.environment = environment;
         this.closeAction = closeAction;
-        clients = uris.stream()
-                .map(uri -> {
+        clientFactory = uri -> {
                     BucketEndpoint endpoint = BucketEndpoint.resolve(uri);
                     return new BucketClient(
                             uri,
@@ -56,9 +59,9 @@ public final class S3Stores implements AutoCloseable {
                             new HttpTransport(endpoint.url(), STALL_TIMEOUT, environment, eventLoops, allocator),
                             environment.clock(),
                             clientName);
-                })
-                .toList();
-        buckets = clients.stream().<ObjectStore>map(S3ObjectStore::new).toList();
+                };
+ clients = uris.stream().map(clientFactory).toList();
+ buckets = clients.stream().<ObjectStore>map(S3ObjectStore::new).toList();
         store = BucketRouter.of(buckets, environment.scheduler());
     }
 
@@ -93,6 +96,11 @@ public final class S3Stores implements AutoCloseable {
     /** Returns each bucket by itself, in the order of the URIs. Each makes a single attempt for each call. */
     public List<ObjectStore> getBuckets() {
         return buckets;
+    }
+
+    /** Returns a further bucket, which is closed with the others. Makes no request. */
+    public ObjectStore openBucket(String uri) {
+        return new S3ObjectStore(addedClients.computeIfAbsent(StoreUri.parse(uri), clientFactory));
     }
 
     /** Like {@link #getStore}, with the bounded retries that suit a command. */
@@ -138,6 +146,7 @@ public final class S3Stores implements AutoCloseable {
     @Override
     public void close() {
         clients.forEach(BucketClient::close);
+addedClients.values().forEach(BucketClient::close);
         closeAction.run();
         credentials.close();
     }

@@ -1,50 +1,64 @@
 package io.epochstore.server.storehealth;
 
-import io.epochstore.objectstore.BucketRouter;
+import io.epochstore.core.bucket.BucketConnector;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.bucket.BucketStatus;
+import io.epochstore.core.format.layout.ClusterRecord;
+import java.util.Comparator;
+import io.epochstore.runtime.Environment;
+import io.micrometer.core.instrument.Gauge;
+import java.util.List;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.StoreHealth;
-import io.epochstore.runtime.Scheduler;
-import io.micrometer.core.instrument.MeterRegistry;
-import java.util.List;
+import java.util.stream.Stream;
+import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
+import io.epochstore.core.format.layout.BucketRecord.Origin;
+import io.epochstore.core.format.layout.BucketRecord.Role;
+import io.epochstore.core.format.layout.BucketRecord.State;
 
 /**
- * Derives this node's {@link StoreHealth} from the responses to its requests. A container stalls if any bucket fails
- * either its reads or its creates, so the worst of these decides.
+ * Derives this node's {@link StoreHealth} from the statuses of the buckets that it needs: every chunk bucket, and a majority
+ * of the log buckets. The worst of these decides. A node is failed over only if it reports {@code UNREACHABLE} while a peer
+ * reports {@code VERIFIED}, which no peer does for a bucket that is slow or down for all nodes.
  *
  * <p>Thread-safe, except that {@link #onTick} is confined to one thread.
  */
 public final class StoreMonitor {
-    static final int UNREACHABLE_TICKS = 11;
+    static final int UNREACHABLE_TICKS = BucketStatus.UNREACHABLE_TICKS;
 
     /** While other requests are answered, unanswered ones are more likely queued behind bulk transfers than lost. */
     static final int PARTIAL_STALL_TICKS = 30;
 
-    private static final int PROBE_INTERVAL_TICKS = 3;
-    private static final int IDLE_PROBE_INTERVAL_TICKS = 10;
     private static final int SUSPECT_TICKS = 6;
+
     /** Below the unreachable threshold by over a probe interval, so that no response before an outage counts. */
     private static final int VERIFIED_TICKS = 5;
+
     /** After an outage, the first node to recover stays suspect until the others have recovered. */
     private static final int RECOVERY_TICKS = 15;
 
-    private final List<MonitoredBucket> buckets;
-    private final ObjectStore store;
+    private final MonitoredBuckets buckets;
+    private final MeterRegistry registry;
 
     private volatile StoreHealth health = StoreHealth.REACHABLE;
     private int remainingRecoveryTicks;
-    private long verificationTicks;
+    private int gaugeCount;
 
-    /** Creates a monitor of {@code buckets}, which make a single attempt for each call. */
-    public StoreMonitor(List<ObjectStore> buckets, Scheduler scheduler, MeterRegistry registry) {
-        this.buckets = buckets.stream()
-                .map(bucket -> new MonitoredBucket(bucket, scheduler, registry))
-                .toList();
-        this.store = BucketRouter.of(this.buckets, scheduler);
+    /** Creates a monitor of {@code formatBuckets}, which make a single attempt for each call, and of the added buckets. */
+    public StoreMonitor(ClusterRecord cluster, List<ObjectStore> formatBuckets, BucketConnector connector, Environment environment, MeterRegistry registry) {
+        this.registry = registry;
+        this.buckets = new MonitoredBuckets(cluster, formatBuckets.stream().map(bucket -> new MeteredBucket(bucket, registry)).toList(), uri -> new MeteredBucket(connector.openBucket(uri), registry), environment);
     }
 
-    /** Returns the store that spreads keys over the monitored buckets. */
+    public MonitoredBuckets getBuckets() {
+        return buckets;
+    }
+
+    /** Returns the store that consists of the monitored buckets. */
     public ObjectStore getStore() {
-        return store;
+        return buckets.getStore();
     }
 
     public StoreHealth getHealth() {
@@ -57,42 +71,48 @@ public final class StoreMonitor {
      * @param verify whether a peer suspects the store, so that the controller needs proof that this node can use it
      */
     public void onTick(boolean verify) {
-        verificationTicks = verify ? verificationTicks + 1 : 0;
-        long stalledTicks = 0;
-        boolean verified = verify;
-        for (MonitoredBucket bucket : buckets) {
-            bucket.onTick();
-            stalledTicks = Math.max(stalledTicks, bucket.getStalledTicks());
-            verified &= bucket.getTicksSinceReadAndCreate() <= VERIFIED_TICKS;
-            startProbeIfDue(bucket);
-        }
-        remainingRecoveryTicks =
-                stalledTicks >= SUSPECT_TICKS ? RECOVERY_TICKS : Math.max(0, remainingRecoveryTicks - 1);
-        if (stalledTicks >= PARTIAL_STALL_TICKS || (stalledTicks >= UNREACHABLE_TICKS && !isProgressing())) {
+        buckets.onTick(verify);
+        registerGauges();
+        List<BucketStatus> needed = listNeededBuckets();
+        long stalledTicks = needed.stream().mapToLong(BucketStatus::stalledTicks).max().orElseThrow();
+        remainingRecoveryTicks = stalledTicks >= SUSPECT_TICKS ? RECOVERY_TICKS : Math.max(0, remainingRecoveryTicks - 1);
+        if (stalledTicks >= PARTIAL_STALL_TICKS || (stalledTicks >= UNREACHABLE_TICKS && !isProgressing(needed))) {
             health = StoreHealth.UNREACHABLE;
         } else if (remainingRecoveryTicks > 0) {
             health = StoreHealth.SUSPECT;
         } else {
-            health = verified ? StoreHealth.VERIFIED : StoreHealth.REACHABLE;
+            health = verify && needed.stream().allMatch(StoreMonitor::isVerified) ? StoreHealth.VERIFIED : StoreHealth.REACHABLE;
         }
+    }
+
+    private List<BucketStatus> listNeededBuckets() {
+        BucketRecord record = buckets.getRecord();
+        List<Integer> logBuckets = record.listActive(Role.LOG);
+        Stream<BucketStatus> logMajority = logBuckets.stream()
+                .map(buckets::getStatus)
+                .sorted(Comparator.comparing((BucketStatus status) -> !isVerified(status)).thenComparingLong(BucketStatus::stalledTicks))
+                .limit(logBuckets.size() / 2 + 1);
+        return Stream.concat(record.listActive(Role.CHUNK).stream().map(buckets::getStatus), logMajority).toList();
+    }
+
+    /** A slow bucket answers a busy node all the time, while the few requests of an idle node all wait. */
+    private static boolean isVerified(BucketStatus status) {
+        return status.ticksSinceReadAndCreate() <= VERIFIED_TICKS && !status.slow();
     }
 
     /** Returns whether some request was answered recently, and no bucket fails persistently. */
-    private boolean isProgressing() {
-        return buckets.stream().anyMatch(bucket -> bucket.getTicksSinceReadOrCreate() < UNREACHABLE_TICKS)
-                && buckets.stream().allMatch(bucket -> bucket.getFailingTicks() < UNREACHABLE_TICKS);
+    private static boolean isProgressing(List<BucketStatus> statuses) {
+        return statuses.stream().anyMatch(status -> status.ticksSinceReadOrCreate() < UNREACHABLE_TICKS)
+                && statuses.stream().allMatch(status -> status.failingTicks() < UNREACHABLE_TICKS);
     }
 
-    private void startProbeIfDue(MonitoredBucket bucket) {
-        if (isPositiveMultiple(bucket.getStalledTicks(), PROBE_INTERVAL_TICKS)
-                || verificationTicks % PROBE_INTERVAL_TICKS == 1) {
-            bucket.startReadAndCreateProbe();
-        } else if (isPositiveMultiple(bucket.getTicksSinceRead(), IDLE_PROBE_INTERVAL_TICKS * buckets.size())) {
-            bucket.startReadProbe();
+    private void registerGauges() {
+        while (gaugeCount < buckets.getRecord().getBucketCount()) {
+            int index = gaugeCount++;
+            Gauge.builder("epochstore.bucket.unhealthy", () -> buckets.isHealthy(index) || buckets.getRecord().isRetired(index) ? 0 : 1)
+                    .description("1 if the bucket is unreachable, unverified, or much slower than the others")
+                    .tag("bucket", Integer.toString(index))
+                    .register(registry);
         }
-    }
-
-    private static boolean isPositiveMultiple(long ticks, int intervalTicks) {
-        return ticks > 0 && ticks % intervalTicks == 0;
     }
 }

@@ -1,5 +1,7 @@
 package io.epochstore.server.storehealth;
 
+import io.epochstore.core.bucket.BucketConnector;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,7 +101,7 @@ class StoreMonitorTest {
                 return method.invoke(faultyBucket, arguments);
             });
             scenario.accept(
-                    new StoreMonitor(List.of(healthyBucket, faulty), scheduler, new SimpleMeterRegistry()), scheduler);
+                    new StoreMonitor(new ClusterRecord(new UUID(1, 2), 1, List.of("healthy", "faulty")), List.of(healthyBucket, faulty), BucketConnector.NONE, environment, new SimpleMeterRegistry()), scheduler);
         });
     }
 

@@ -1,5 +1,6 @@
 package io.epochstore.core.tools.fsck;
 
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -26,6 +27,7 @@ public final class Fsck {
     private static final int MAX_CONCURRENT_CONTAINERS = 16;
 
     private final ObjectStore objects;
+    private final BucketDirectory buckets;
     private final ClusterRecord cluster;
     private final Environment environment;
     private final FsckOptions options;
@@ -35,8 +37,14 @@ public final class Fsck {
     /** The work that a check has done so far. */
     public record Progress(long finishedContainers, long checkedObjects, long verifiedBytes, long listedObjects) {}
 
-    /** Creates a check of {@code objects}, which must retry transient failures. */
+    /** Creates the check of a cluster whose only bucket is {@code objects}. */
     public Fsck(ObjectStore objects, ClusterRecord cluster, Environment environment, FsckOptions options) {
+        this(objects, BucketDirectory.ofSingleBucket(objects), cluster, environment, options);
+    }
+
+    /** Creates a check of {@code objects}, which must retry transient failures. */
+    public Fsck(ObjectStore objects, BucketDirectory buckets, ClusterRecord cluster, Environment environment, FsckOptions options) {
+        this.buckets = buckets;
         this.objects = objects;
         this.cluster = cluster;
         this.environment = environment;
@@ -82,7 +90,7 @@ public final class Fsck {
 
     private List<FsckReport.Segment> checkContainer(
             int containerId, BlockCache cache, Set<ChunkKey> requiredKeys, boolean findsLeaks) {
-        var store = new ContainerStore(objects, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
+        var store = new ContainerStore(objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
         try {
             var context = new CheckContext(
                     new ContainerInspector(store, environment, cache),

@@ -1,5 +1,7 @@
 package io.epochstore.core.tools.repair;
 
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.tools.fsck.Fsck;
@@ -23,6 +25,7 @@ public final class Repair {
     private static final int MAX_CONCURRENT_CONTAINERS = 4;
 
     private final ObjectStore objects;
+    private final BucketDirectory buckets;
     private final ClusterRecord cluster;
     private final Environment environment;
     private final RepairOptions options;
@@ -31,12 +34,13 @@ public final class Repair {
 
     /** Creates a repair of {@code objects}, which must retry transient failures. */
     public Repair(
-            ObjectStore objects,
+            ObjectStore objects, BucketDirectory buckets,
             ClusterRecord cluster,
             Environment environment,
             RepairOptions options,
             ToIntFunction<String> containerOfName) {
         this.objects = objects;
+this.buckets = buckets;
         this.cluster = cluster;
         this.environment = environment;
         this.options = options;
@@ -72,7 +76,7 @@ public final class Repair {
 
     private RepairContext createContext(int containerId) {
         return new RepairContext(
-                new ContainerStore(objects, cluster.clusterId(), containerId),
+                new ContainerStore(objects, buckets, cluster.clusterId(), containerId, Rereader.NONE),
                 environment,
                 options.dryRun(),
                 progress,
@@ -80,7 +84,7 @@ public final class Repair {
     }
 
     private Fsck createCheck() {
-        var check = new Fsck(objects, cluster, environment, options.check());
+        var check = new Fsck(objects, buckets, cluster, environment, options.check());
         progress.checks.add(check);
         return check;
     }

@@ -1,5 +1,6 @@
 package io.epochstore.core.tools.repair;
 
+import io.epochstore.core.format.layout.BucketDirectory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -126,7 +127,7 @@ final class RepairCluster {
         ObjectStore objects = repairStoreDecorator.apply(store.connect(process, new TrackingAllocator()));
         return new RepairProcess(process, process.getEnvironment().scheduler().fork("repair", () -> {
             List<RepairReport> reports = new ArrayList<>();
-            new Repair(objects, CLUSTER, process.getEnvironment(), options, RepairCluster::getContainerOfName)
+            new Repair(objects, BucketDirectory.ofSingleBucket(objects), CLUSTER, process.getEnvironment(), options, RepairCluster::getContainerOfName)
                     .repairContainers(List.of(CONTAINER_ID), reports::add);
             return reports;
         }));

@@ -1,0 +1,65 @@
+package io.epochstore.cli.config;
+
+import java.util.ArrayList;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.concurrent.CompletableFuture;
+import io.epochstore.runtime.Environment;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
+import io.netty.buffer.Unpooled;
+import static com.google.common.base.Preconditions.checkArgument;
+import picocli.CommandLine.Option;
+/** The checks of a bucket's server and settings, and the option that overrides them. */
+public final class BucketSafetyOption {
+    @Option(
+            names = "--accept-unsafe-bucket",
+            description = "Use a bucket although its server or a setting loses data, leaks space or cannot be read.")
+    private boolean unsafeBucketAccepted;
+
+    /** Throws if the empty buckets at {@code uris} must not be added to a cluster. Blocks. */
+    public void verifyNewBuckets(List<StoreUri> uris, Environment environment) {
+        for (StoreUri uri : uris) {
+            try (S3Stores stores = S3Stores.open(List.of(uri), environment, ByteBufAllocator.DEFAULT, "bucket")) {
+                var probes = new ProbeObjects(stores.getRetryingStore(), environment);
+                String key = probes.generateKey();
+                probes.bucket().create(key, Unpooled.wrappedBuffer(new byte[1]));
+                try {
+                    verifySafety(stores, key, environment);
+                } finally {
+                    probes.deleteObjects(List.of(key));
+                }
+            }
+        }
+    }
+
+    /** Throws if a bucket of {@code stores}, each of which has {@code existingKey}, is unsafe. Blocks. */
+    void verifySafety(S3Stores stores, String existingKey, Environment environment) {
+        CompletableFuture<List<String>> inspection =
+                environment.scheduler().fork("inspect-store", () -> inspectStore(stores, existingKey));
+        stores.verifyAtomicCreate();
+        List<String> findings = environment.scheduler().await(inspection);
+        checkArgument(
+                findings.isEmpty() || unsafeBucketAccepted,
+                "%s; correct the store, its settings or its permissions, or pass --accept-unsafe-bucket",
+                String.join("; ", findings));
+        findings.forEach(finding -> LoggerFactory.getLogger(BucketSafetyOption.class).warn("{}", finding));
+    }
+
+    private List<String> inspectStore(S3Stores stores, String existingKey) {
+        List<String> findings = new ArrayList<>();
+        try {
+            findings.addAll(stores.findUnsafeServers());
+            findings.addAll(stores.findUnsafeSettings(existingKey));
+        } catch (ObjectStoreException failure) {
+            if (!unsafeBucketAccepted) {
+                throw failure;
+            }
+            findings.add("cannot check the store: " + failure.getMessage());
+        }
+        return findings;
+    }
+}

@@ -1,0 +1,14 @@
+package io.epochstore.core.bucket;
+
+import io.epochstore.objectstore.ObjectStore;
+/** Opens the added buckets of a cluster. Thread-safe. */
+@FunctionalInterface
+public interface BucketConnector {
+    /** For a process whose cluster has only format buckets. */
+    BucketConnector NONE = uri -> {
+        throw new IllegalArgumentException("this process cannot open the added bucket " + uri);
+    };
+
+    /** Returns the bucket at {@code uri}, which makes a single attempt for each call. Calls with one URI share connections. */
+    ObjectStore openBucket(String uri);
+}

@@ -1,0 +1,176 @@
+package io.epochstore.core.bucket;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import io.netty.buffer.ByteBuf;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.core.format.layout.ClusterRecord;
+import java.util.concurrent.CompletableFuture;
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.runtime.Environment;
+import io.epochstore.objectstore.ForwardingObjectStore;
+import io.epochstore.runtime.Futures;
+import com.google.common.primitives.Longs;
+import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.ObjectStore;
+import java.util.Optional;
+import io.epochstore.runtime.Scheduler;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import io.netty.buffer.Unpooled;
+import io.epochstore.core.bucket.RequestTracker.Summary;
+
+/**
+ * One bucket, whose health follows from the requests that pass through. Probes stand in where those are lacking.
+ * Thread-safe, except that one thread makes the calls of a tick.
+ */
+final class MonitoredBucket extends ForwardingObjectStore {
+    /** A bucket is slow if its latency is over this multiple of its peers', and over {@link #MIN_SLOW_MILLIS}. */
+    private static final int SLOW_FACTOR = 4;
+
+    private static final int MIN_SLOW_MILLIS = 150;
+
+    // Leaving a bucket costs a handoff, whereas a late return costs nothing.
+    private static final int TICKS_UNTIL_SLOW = 6;
+    private static final int TICKS_UNTIL_RECOVERED = 50;
+
+    private static final int PROBE_INTERVAL_TICKS = 3;
+    private static final int MAX_CONCURRENT_PROBES = 32;
+
+    private final Environment environment;
+    private final RequestTracker readTracker = new RequestTracker();
+    private final RequestTracker createTracker = new RequestTracker();
+    private final AtomicInteger probeCount = new AtomicInteger();
+
+    private volatile BucketStatus status = new BucketStatus(0, 0, 0, 0, false);
+
+    private Summary reads = Summary.INITIAL;
+    private Summary creates = Summary.INITIAL;
+    private boolean slow;
+
+    /** For how long the latencies have contradicted {@link #slow}. */
+    private int contradictingTicks;
+
+    private long ticksSinceProbe = PROBE_INTERVAL_TICKS;
+
+    /** The latencies of a read and of a create. */
+    record Latency(long readMillis, long createMillis) {}
+
+    MonitoredBucket(ObjectStore delegate, Environment environment) {
+        super(delegate);
+        this.environment = environment;
+    }
+
+    /** Returns the status at the last tick. */
+    BucketStatus getStatus() {
+        return status;
+    }
+
+    int getInFlightCount() {
+        return readTracker.getInFlightCount() + createTracker.getInFlightCount();
+    }
+
+    /**
+     * Starts a tick, and returns the latency to which other buckets are compared. It is pessimistic, so that when all buckets
+     * slow down, the busy ones, which show it first, do not look slower than the rest.
+     */
+    Latency sampleLatency() {
+        reads = readTracker.onTick();
+        creates = createTracker.onTick();
+        long stalledMillis = Math.max(0, getStalledTicks() - 1) * MonitoredBuckets.TICK_INTERVAL.toMillis();
+        long readMillis = Longs.max(stalledMillis, reads.medianMillis(), reads.latestMillis());
+        // A probe creates only after it has read.
+        return new Latency(readMillis, Longs.max(readMillis, creates.medianMillis(), creates.latestMillis()));
+    }
+
+    /** Updates the status, and returns whether this bucket is about to count as slow. */
+    boolean compareToPeers(Latency peers) {
+        boolean exceedsPeers = reads.medianMillis() > Math.max(MIN_SLOW_MILLIS, SLOW_FACTOR * peers.readMillis())
+                || creates.medianMillis() > Math.max(MIN_SLOW_MILLIS, SLOW_FACTOR * peers.createMillis());
+        contradictingTicks = exceedsPeers == slow ? 0 : contradictingTicks + 1;
+        if (contradictingTicks >= (slow ? TICKS_UNTIL_RECOVERED : TICKS_UNTIL_SLOW)) {
+            slow = exceedsPeers;
+            contradictingTicks = 0;
+        }
+        status = new BucketStatus(
+                getStalledTicks(),
+                Math.max(reads.failing() ? reads.stalledTicks() : 0, creates.failing() ? creates.stalledTicks() : 0),
+                Math.min(reads.ticksSinceResponse(), creates.ticksSinceResponse()),
+                Math.max(reads.ticksSinceResponse(), creates.ticksSinceResponse()),
+                slow);
+        return exceedsPeers && !slow;
+    }
+
+    /**
+     * Ends a tick.
+     *
+     * @param required whether a current measurement is needed even of a healthy bucket
+     */
+    void startProbeIfDue(boolean required, int idleIntervalTicks) {
+        ticksSinceProbe++;
+        if (ticksSinceProbe >= PROBE_INTERVAL_TICKS && (required || slow || getStalledTicks() >= PROBE_INTERVAL_TICKS)) {
+            ticksSinceProbe = 0;
+            // The object is created with the bytes just read from it, so the probe changes nothing.
+            startProbe(() -> readBytes(ClusterRecord.KEY, ByteRange.all()).map(bytes -> create(ClusterRecord.KEY, Unpooled.wrappedBuffer(bytes))));
+        } else if (reads.ticksSinceResponse() % idleIntervalTicks == 0) {
+            startProbe(() -> exists(ClusterRecord.KEY));
+        }
+    }
+
+    @Override
+    public CreateResult create(String key, ByteBuf content) {
+        return track(createTracker, () -> delegate.create(key, content), _ -> content.readableBytes());
+    }
+
+    @Override
+    public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
+        int sizeBytes = content.readableBytes();
+        return trackAsync(createTracker, delegate.createAsync(key, content, scheduler), _ -> sizeBytes);
+    }
+
+    @Override
+    public Optional<ObjectContent> read(String key, ByteRange range) {
+        return track(readTracker, () -> delegate.read(key, range), content -> countBytes(range, content));
+    }
+
+    @Override
+    public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
+        return trackAsync(readTracker, delegate.readAsync(key, range, scheduler), content -> countBytes(range, content));
+    }
+
+    /** Does not use the buffer, which the caller may already have released. */
+    private static long countBytes(ByteRange range, Optional<ObjectContent> content) {
+        long objectSize = content.isPresent() ? content.get().objectSize() : 0;
+        return range.getEndOffset(objectSize) - range.getStartOffset(objectSize);
+    }
+
+    private <T> T track(RequestTracker tracker, Supplier<T> request, ToLongFunction<T> sizeBytes) {
+        long startNanos = environment.clock().nanoTime();
+        tracker.recordStart();
+        try {
+            T response = request.get();
+            tracker.recordResponse(environment.clock().nanoTime() - startNanos, sizeBytes.applyAsLong(response));
+            return response;
+        } catch (RuntimeException | Error failure) {
+            tracker.recordFailure(failure);
+            throw failure;
+        }
+    }
+
+    private <T> CompletableFuture<T> trackAsync(RequestTracker tracker, CompletableFuture<T> request, ToLongFunction<T> sizeBytes) {
+        long startNanos = environment.clock().nanoTime();
+        tracker.recordStart();
+        Futures.addCallback(request, response -> tracker.recordResponse(environment.clock().nanoTime() - startNanos, sizeBytes.applyAsLong(response)), tracker::recordFailure);
+        return request;
+    }
+
+    private long getStalledTicks() {
+        return Math.max(reads.stalledTicks(), creates.stalledTicks());
+    }
+
+    private void startProbe(Supplier<?> probe) {
+        if (probeCount.get() < MAX_CONCURRENT_PROBES) {
+            probeCount.incrementAndGet();
+            Futures.addListener(environment.scheduler().fork("bucket-probe", probe), probeCount::decrementAndGet);
+        }
+    }
+}

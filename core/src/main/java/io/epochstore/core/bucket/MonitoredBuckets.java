@@ -1,0 +1,282 @@
+package io.epochstore.core.bucket;
+
+import java.util.ArrayList;
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.BucketRecords;
+import io.epochstore.objectstore.BucketRouter;
+import io.epochstore.core.format.layout.ClusterRecord;
+import java.util.concurrent.CompletableFuture;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import java.time.Duration;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import io.epochstore.core.format.layout.IncompatibleStoreException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.RetryingObjectStore;
+import java.util.function.ToLongFunction;
+import static java.util.Objects.requireNonNull;
+import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
+import io.epochstore.core.format.layout.BucketRecord.Origin;
+import io.epochstore.core.format.layout.BucketRecord.Role;
+import io.epochstore.core.format.layout.BucketRecord.State;
+import io.epochstore.core.bucket.MonitoredBucket.Latency;
+import org.slf4j.event.Level;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/**
+ * The buckets of a cluster, as one process measures them. Thread-safe, except that {@link #onTick} is confined to one thread.
+ */
+public final class MonitoredBuckets implements BucketDirectory {
+    /** The period of {@link #onTick}. */
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(200);
+
+    private static final Logger LOG = LoggerFactory.getLogger(MonitoredBuckets.class);
+
+    private static final int RECORD_POLL_TICKS = 15;
+
+    /** An idle process reads from one of its buckets at this interval. */
+    private static final int IDLE_PROBE_TICKS = 10;
+
+    private final ClusterRecord cluster;
+    private final BucketConnector connector;
+    private final Environment environment;
+    private final ObjectStore store;
+    private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(MAX_BUCKETS);
+
+    private volatile BucketRecord record;
+
+    private long tickCount;
+    private CompletableFuture<?> recordPoll = CompletableFuture.completedFuture(null);
+
+    /** {@code verifier} is null for a format bucket, which was verified with the cluster record. */
+    private record Entry(MonitoredBucket monitor, @Nullable VerifyingBucket verifier) {
+        boolean isVerified() {
+            return verifier == null || verifier.isVerified();
+        }
+    }
+
+    /** Creates a directory that knows only {@code formatBuckets}, each of which makes a single attempt for a call. */
+    public MonitoredBuckets(ClusterRecord cluster, List<? extends ObjectStore> formatBuckets, BucketConnector connector, Environment environment) {
+        this.cluster = cluster;
+        this.connector = connector;
+        this.environment = environment;
+        this.record = BucketRecord.createInitial(formatBuckets.size());
+        for (int index = 0; index < formatBuckets.size(); index++) {
+            entries.set(index, new Entry(new MonitoredBucket(formatBuckets.get(index), environment), null));
+        }
+        this.store = new BucketRouter(this, this::getBucket, environment.scheduler());
+    }
+
+    /**
+     * Reads the latest bucket record, with bounded retries. Blocks, but for no added bucket.
+     *
+     * @throws IncompatibleStoreException if the format buckets are copies, and an added bucket is that of the original
+     */
+    public void loadRecord() {
+        installRecord(new BucketRecords(getRetryingStore(), cluster).readLatest());
+    }
+
+    /**
+     * Ticks until each added bucket is verified, or {@code timeout} has elapsed, and returns the others. For a process that
+     * does not tick otherwise. Blocks.
+     */
+    public List<Integer> findUnusableBuckets(Duration timeout) {
+        List<Integer> unverified = new ArrayList<>(record.listInUse());
+        unverified.removeIf(index -> getEntry(index).isVerified());
+        for (long tick = 0; tick < timeout.dividedBy(TICK_INTERVAL) && !unverified.isEmpty(); tick++) {
+            onTick(false);
+            environment.scheduler().sleep(TICK_INTERVAL);
+            unverified.removeIf(index -> getEntry(index).isVerified() && isReachable(index));
+        }
+        return unverified;
+    }
+
+    /** Returns the store that consists of all buckets. It makes a single attempt for each call. */
+    public ObjectStore getStore() {
+        return store;
+    }
+
+    /** Like {@link #getStore}, with the bounded retries that suit a command. */
+    public ObjectStore getRetryingStore() {
+        return addRetries(store);
+    }
+
+    @Override
+    public BucketRecord getRecord() {
+        return record;
+    }
+
+    @Override
+    public BucketRecord requireRecord(int number, ObjectStore objects) {
+        if (record.number() < number) {
+            installRecord(new BucketRecords(objects, cluster).requireRecord(number));
+        }
+        return record;
+    }
+
+    @Override
+    public ObjectStore getBucket(int index) {
+        return getEntry(index).monitor();
+    }
+
+    /** Omits the log buckets that are down, since the cluster works without one. A later listing finds their orphans. */
+    @Override
+    public List<Integer> getListedBuckets() {
+        BucketRecord current = record;
+        return current.listInUse().stream().filter(index -> current.getRole(index) == Role.CHUNK || isReachable(index)).toList();
+    }
+
+    /** Takes the less loaded of two random buckets, so that processes which see the same loads do not all choose one. */
+    @Override
+    public int chooseChunkBucket() {
+        BucketRecord current = record;
+        List<Integer> candidates = current.listActive(Role.CHUNK);
+        candidates = preferBuckets(candidates, index -> getEntry(index).isVerified());
+        candidates = preferBuckets(preferBuckets(candidates, this::isReachable), this::isHealthy);
+        int chosen = candidates.getFirst();
+        if (candidates.size() > 1) {
+            int first = candidates.get(environment.random().nextInt(candidates.size()));
+            int second = candidates.get(environment.random().nextInt(candidates.size()));
+            chosen = getEntry(second).monitor().getInFlightCount() < getEntry(first).monitor().getInFlightCount() ? second : first;
+        }
+        return chosen == 0 && current.formatBucketCount() == 1 ? HASHED : chosen;
+    }
+
+    @Override
+    public boolean isReachable(int bucket) {
+        return record.isRetired(bucket) || getStatus(bucket).isReachable();
+    }
+
+    @Override
+    public boolean isHealthy(int bucket) {
+        BucketStatus status = getStatus(bucket);
+        return status.isReachable() && !status.slow() && getEntry(bucket).isVerified() && !record.isRetired(bucket);
+    }
+
+    /** Returns the status of {@code bucket} at the last tick. */
+    public BucketStatus getStatus(int bucket) {
+        return getEntry(bucket).monitor().getStatus();
+    }
+
+    /**
+     * Updates each bucket's status, and starts the probes and the search for a new record that are due.
+     *
+     * @param probeAll whether the caller needs proof that each bucket answers
+     */
+    public void onTick(boolean probeAll) {
+        BucketRecord current = record;
+        List<Integer> inUse = current.listInUse();
+        for (Role role : Role.values()) {
+            List<Integer> peers = inUse.stream().filter(index -> current.getRole(index) == role).toList();
+            boolean suspectsBucket = !peers.isEmpty() && updateStatuses(peers);
+            for (int index : peers) {
+                Entry entry = getEntry(index);
+                entry.monitor().startProbeIfDue(probeAll || suspectsBucket || !entry.isVerified(), IDLE_PROBE_TICKS * inUse.size());
+            }
+        }
+        if (++tickCount % RECORD_POLL_TICKS == 0 && recordPoll.isDone()) {
+            recordPoll = environment.scheduler().forkAction("poll-bucket-record", this::readLaterRecords);
+            Futures.addCallback(recordPoll, _ -> {}, failure -> LOG.atLevel(failure instanceof ObjectStoreException ? Level.DEBUG : Level.WARN).log("Cannot use the next bucket record: {}", failure.getMessage()));
+        }
+    }
+
+    /** Compares each of {@code peers} to their lower quartile, and returns whether one is about to count as slow. */
+    private boolean updateStatuses(List<Integer> peers) {
+        List<Latency> latencies = peers.stream().map(index -> getEntry(index).monitor().sampleLatency()).toList();
+        var quartile = new Latency(findLowerQuartile(latencies, Latency::readMillis), findLowerQuartile(latencies, Latency::createMillis));
+        boolean suspectsBucket = false;
+        for (int index : peers) {
+            Entry entry = getEntry(index);
+            BucketStatus previous = entry.monitor().getStatus();
+            suspectsBucket |= entry.monitor().compareToPeers(quartile);
+            BucketStatus status = entry.monitor().getStatus();
+            if (!describeStatus(status).equals(describeStatus(previous))) {
+                LOG.warn("Bucket {} is {}", index, describeStatus(status));
+            }
+            // A bucket may return from an outage without its objects.
+            if (entry.verifier() != null && !status.isReachable()) {
+                entry.verifier().expireVerification();
+            }
+        }
+        return suspectsBucket;
+    }
+
+    private static String describeStatus(BucketStatus status) {
+        if (!status.isReachable()) {
+            return "unreachable";
+        }
+        return status.slow() ? "much slower than the others" : "healthy again";
+    }
+
+    private static long findLowerQuartile(List<Latency> latencies, ToLongFunction<Latency> millis) {
+        return latencies.stream().mapToLong(millis).sorted().toArray()[(latencies.size() - 1) / 4];
+    }
+
+    private static List<Integer> preferBuckets(List<Integer> candidates, Predicate<Integer> isPreferred) {
+        List<Integer> preferred = candidates.stream().filter(isPreferred).toList();
+        return preferred.isEmpty() ? candidates : preferred;
+    }
+
+    private Entry getEntry(int bucket) {
+        Entry entry = entries.get(bucket == HASHED ? 0 : bucket);
+        return entry != null ? entry : addEntry(bucket);
+    }
+
+    private Entry addEntry(int index) {
+        var verifier = new VerifyingBucket(index, () -> openAddedBucket(index));
+        var entry = new Entry(new MonitoredBucket(verifier, environment), verifier);
+        return Objects.requireNonNullElse(entries.compareAndExchange(index, null, entry), entry);
+    }
+
+    private void readLaterRecords() {
+        var records = new BucketRecords(store, cluster);
+        for (Optional<BucketRecord> next = records.readRecord(record.number() + 1); next.isPresent(); next = records.readRecord(record.number() + 1)) {
+            installRecord(next.get());
+        }
+    }
+
+    private void installRecord(BucketRecord next) {
+        new OriginCheck(addRetries(getBucket(0)), environment.scheduler()).verifyRecord(next);
+        synchronized (this) {
+            if (next.number() > record.number()) {
+                for (int index = 0; index < next.getBucketCount(); index++) {
+                    if (next.isRetired(index)) {
+                        requireNonNull(getEntry(index).verifier()).retire();
+                    }
+                }
+                record = next;
+            }
+        }
+    }
+
+    /** A wrong identity counts as an outage, since an operator can put the right bucket back. */
+    private ObjectStore openAddedBucket(int index) {
+        try {
+            if (index >= record.getBucketCount()) {
+                readLaterRecords();
+            }
+            AddedBucket expected = record.findAddedBucket(index).orElseThrow(() -> new IncompatibleStoreException("no bucket record lists it"));
+            ObjectStore bucket = connector.openBucket(expected.uri());
+            if (!new BucketRecords(store, cluster).readIdentity(bucket).equals(Optional.of(expected.id()))) {
+                throw new IncompatibleStoreException(expected.uri() + " lacks the identity that it got when it was added");
+            }
+            return bucket;
+        } catch (IncompatibleStoreException | CorruptObjectException | IllegalArgumentException failure) {
+            throw new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, "cannot use bucket " + index + ": " + failure.getMessage(), failure);
+        }
+    }
+
+    private ObjectStore addRetries(ObjectStore delegate) {
+        return new RetryingObjectStore(delegate, environment, RetryPolicy.BOUNDED);
+    }
+}

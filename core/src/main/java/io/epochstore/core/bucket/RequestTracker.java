@@ -1,0 +1,82 @@
+package io.epochstore.core.bucket;
+
+import java.util.Arrays;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.objectstore.ObjectStoreException;
+/** The responses of one bucket to one kind of request. Durations are in ticks, which a paused process does not count. Thread-safe. */
+final class RequestTracker {
+    /** Odd, and small enough that a few probes replace the majority. */
+    private static final int SAMPLE_COUNT = 7;
+
+    /** The size whose transfer takes about as long as the fixed part of a request. */
+    private static final double BYTES_PER_BASE_LATENCY = 2e6;
+
+    private static final int FAILURE_MILLIS = 60_000;
+
+    @GuardedBy("this")
+    private final int[] samplesMillis = new int[SAMPLE_COUNT];
+
+    @GuardedBy("this")
+    private int latestIndex;
+
+    @GuardedBy("this")
+    private int inFlightCount;
+
+    @GuardedBy("this")
+    private long stalledTicks;
+
+    @GuardedBy("this")
+    private long ticksSinceResponse;
+
+    @GuardedBy("this")
+    private boolean failing;
+
+    /**
+     * The state at a tick. Latencies are scaled to a request without content.
+     *
+     * @param stalledTicks for how long all requests have failed or stayed unanswered
+     * @param failing whether the last request to end has failed
+     */
+    record Summary(long stalledTicks, long ticksSinceResponse, boolean failing, int medianMillis, int latestMillis) {
+        static final Summary INITIAL = new Summary(0, 0, false, 0, 0);
+    }
+
+    synchronized void recordStart() {
+        inFlightCount++;
+    }
+
+    synchronized void recordResponse(long elapsedNanos, long sizeBytes) {
+        inFlightCount--;
+        failing = false;
+        stalledTicks = 0;
+        ticksSinceResponse = 0;
+        addSample((int) Math.min(FAILURE_MILLIS, elapsedNanos / 1e6 / (1 + sizeBytes / BYTES_PER_BASE_LATENCY)));
+    }
+
+    /** Only an {@link ObjectStoreException} counts against the bucket: the caller may have cancelled the request. */
+    synchronized void recordFailure(Throwable failure) {
+        inFlightCount--;
+        if (failure instanceof ObjectStoreException) {
+            failing = true;
+            addSample(FAILURE_MILLIS);
+        }
+    }
+
+    synchronized int getInFlightCount() {
+        return inFlightCount;
+    }
+
+    synchronized Summary onTick() {
+        ticksSinceResponse++;
+        stalledTicks = inFlightCount > 0 || failing ? stalledTicks + 1 : 0;
+        int[] sorted = samplesMillis.clone();
+        Arrays.sort(sorted);
+        return new Summary(stalledTicks, ticksSinceResponse, failing, sorted[SAMPLE_COUNT / 2], samplesMillis[latestIndex]);
+    }
+
+    @GuardedBy("this")
+    private void addSample(int millis) {
+        latestIndex = (latestIndex + 1) % SAMPLE_COUNT;
+        samplesMillis[latestIndex] = millis;
+    }
+}

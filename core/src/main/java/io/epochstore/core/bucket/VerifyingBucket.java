@@ -1,0 +1,98 @@
+package io.epochstore.core.bucket;
+
+import io.netty.buffer.ByteBuf;
+import io.epochstore.objectstore.ByteRange;
+import java.util.concurrent.CompletableFuture;
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.DeleteResult;
+import java.util.List;
+import io.epochstore.objectstore.ListPage;
+import org.jspecify.annotations.Nullable;
+import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
+import java.util.Optional;
+import java.util.OptionalLong;
+import io.epochstore.runtime.Scheduler;
+import java.util.function.Supplier;
+/**
+ * An added bucket, which gets no request before its identity is verified. An empty or foreign bucket in its place would
+ * report committed slots as absent, and accept seals for them. Thread-safe.
+ */
+final class VerifyingBucket implements ObjectStore {
+    private final int index;
+    private final Supplier<ObjectStore> openAndVerify;
+
+    private volatile @Nullable ObjectStore verified;
+    private volatile boolean retired;
+
+    /** {@code openAndVerify} blocks, and throws {@link ObjectStoreException} unless the bucket has the recorded identity. */
+    VerifyingBucket(int index, Supplier<ObjectStore> openAndVerify) {
+        this.index = index;
+        this.openAndVerify = openAndVerify;
+    }
+
+    boolean isVerified() {
+        return verified != null;
+    }
+
+    /** Makes the next request verify the bucket again. */
+    void expireVerification() {
+        verified = null;
+    }
+
+    /** Ends all requests to the bucket. Deletions then succeed, so that its marks disappear. */
+    void retire() {
+        retired = true;
+    }
+
+    @Override
+    public CreateResult create(String key, ByteBuf content) {
+        return requireBucket().create(key, content);
+    }
+
+    @Override
+    public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
+        ObjectStore bucket = verified;
+        return bucket == null || retired ? ObjectStore.super.createAsync(key, content, scheduler) : bucket.createAsync(key, content, scheduler);
+    }
+
+    @Override
+    public Optional<ObjectContent> read(String key, ByteRange range) {
+        return requireBucket().read(key, range);
+    }
+
+    @Override
+    public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
+        ObjectStore bucket = verified;
+        return bucket == null || retired ? ObjectStore.super.readAsync(key, range, scheduler) : bucket.readAsync(key, range, scheduler);
+    }
+
+    @Override
+    public DeleteResult delete(List<String> keys) {
+        return retired ? new DeleteResult(keys, List.of()) : requireBucket().delete(keys);
+    }
+
+    @Override
+    public ListPage list(String prefix, @Nullable String cursor) {
+        return retired ? new ListPage(List.of(), null) : requireBucket().list(prefix, cursor);
+    }
+
+    /** Only the format buckets tell the time, so that all nodes use the same clocks. */
+    @Override
+    public OptionalLong estimateTimeMillis() {
+        return OptionalLong.empty();
+    }
+
+    private ObjectStore requireBucket() {
+        if (retired) {
+            throw new ObjectStoreException(ObjectStoreException.Kind.REJECTED, "bucket " + index + " is retired");
+        }
+        ObjectStore bucket = verified;
+        if (bucket == null) {
+            bucket = openAndVerify.get();
+            verified = bucket;
+        }
+        return bucket;
+    }
+}

@@ -1,0 +1,108 @@
+package io.epochstore.core.format.layout;
+
+import io.epochstore.objectstore.ByteRange;
+import java.util.List;
+import io.epochstore.objectstore.ObjectStore;
+import java.util.Optional;
+import java.util.UUID;
+import io.netty.buffer.Unpooled;
+import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
+import io.epochstore.core.format.layout.BucketRecord.Origin;
+import io.epochstore.core.format.layout.BucketRecord.Role;
+import io.epochstore.core.format.layout.BucketRecord.State;
+
+/** The stored sequence of {@link BucketRecord}s, and the identity objects of added buckets. Thread-safe; every call blocks. */
+public final class BucketRecords {
+    /** A record's key is this prefix and its number. */
+    public static final String KEY_PREFIX = "buckets/V";
+
+    // The index of a value is its stored code.
+    private static final List<Role> ROLES = List.of(Role.CHUNK, Role.LOG);
+    private static final List<State> STATES = List.of(State.ACTIVE, State.RETIRING, State.RETIRED);
+
+    private final ClusterRecord cluster;
+    private final NumberedRecords records;
+
+    public BucketRecords(ObjectStore objects, ClusterRecord cluster) {
+        this.cluster = cluster;
+        this.records = new NumberedRecords(objects, cluster.clusterId(), ObjectKind.BUCKET_RECORD, KEY_PREFIX);
+    }
+
+    /** Returns the last record. One lost record does not hide its successors, since its bucket indexes would be reused. */
+    public BucketRecord readLatest() {
+        int number = records.findLatestNumber();
+        while (records.objects().exists(records.formatKey(number + 2))) {
+            number += 2;
+        }
+        Optional<BucketRecord> next = readRecord(number + 1);
+        return next.isPresent() ? next.get() : requireRecord(number);
+    }
+
+    /** Like {@link #readRecord}, but throws {@link CorruptObjectException} if the record is absent. */
+    public BucketRecord requireRecord(int number) {
+        return readRecord(number).orElseThrow(() -> CorruptObjectException.forMissingObject(records.formatKey(number), "bucket records are permanent"));
+    }
+
+    /** Reads and verifies a record, or returns empty if it is absent. */
+    public Optional<BucketRecord> readRecord(int number) {
+        int formatBucketCount = cluster.bucketNames().size();
+        if (number == 0) {
+            return Optional.of(BucketRecord.createInitial(formatBucketCount));
+        }
+        return records.readBody(records.formatKey(number)).map(body -> {
+            List<AddedBucket> buckets = body.readList(BucketRecords::readBucket);
+            var _ = TaggedFields.readFrom(body);
+            return new BucketRecord(number, formatBucketCount, buckets);
+        });
+    }
+
+    /** Stores {@code proposal}, and returns false if another record has its number. */
+    public boolean tryCreate(BucketRecord proposal) {
+        records.createIfAbsent(proposal.number(), new BinaryWriter().writeList(proposal.addedBuckets(), BucketRecords::writeBucket));
+        return requireRecord(proposal.number()).equals(proposal);
+    }
+
+    /** Gives {@code bucket} the identity {@code id}, unless it has one. It takes the cluster record's key, so {@code format} refuses the bucket. */
+    public void createIdentity(ObjectStore bucket, UUID id) {
+        byte[] body = new BinaryWriter().writeUuid(id).toByteArray();
+        bucket.create(ClusterRecord.KEY, Unpooled.wrappedBuffer(Envelope.encode(ObjectKind.BUCKET_IDENTITY, cluster.clusterId(), ClusterRecord.KEY, body)));
+    }
+
+    /**
+     * Returns the id of {@code bucket}, or empty if it has none.
+     *
+     * @throws IncompatibleStoreException if it is a format bucket, or belongs to another cluster
+     */
+    public Optional<UUID> readIdentity(ObjectStore bucket) {
+        return bucket.readBytes(ClusterRecord.KEY, ByteRange.all()).map(bytes -> {
+            Envelope envelope = Envelope.parse(ClusterRecord.KEY, bytes);
+            if (envelope.kind() != ObjectKind.BUCKET_IDENTITY || !envelope.clusterId().equals(cluster.clusterId())) {
+                throw new IncompatibleStoreException("bucket %s already belongs to cluster %s".formatted(bucket.getName(), envelope.clusterId()));
+            }
+            UUID id = envelope.body().readUuid();
+            var _ = TaggedFields.readFrom(envelope.body());
+            return id;
+        });
+    }
+
+    private static void writeBucket(AddedBucket bucket, BinaryWriter writer) {
+        writer.writeUuid(bucket.id())
+                .writeByte(ROLES.indexOf(bucket.role()))
+                .writeByte(STATES.indexOf(bucket.state()))
+                .writeString(bucket.uri())
+                .writeString(bucket.origin().name())
+                .writeList(bucket.origin().creationTimesMillis(), (time, list) -> list.writeLong(time));
+    }
+
+    private static AddedBucket readBucket(BinaryReader reader) {
+        return new AddedBucket(reader.readUuid(), readCode(reader, ROLES, "bucket role"), readCode(reader, STATES, "bucket state"), reader.readString(), new Origin(reader.readString(), reader.readList(BinaryReader::readLong)));
+    }
+
+    private static <T> T readCode(BinaryReader reader, List<T> values, String description) {
+        int code = reader.readByte();
+        if (code >= values.size()) {
+            throw reader.newUnknownTag(description, code);
+        }
+        return values.get(code);
+    }
+}

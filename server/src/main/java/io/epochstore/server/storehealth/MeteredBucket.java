@@ -1,0 +1,64 @@
+package io.epochstore.server.storehealth;
+
+import io.netty.buffer.ByteBuf;
+import io.epochstore.objectstore.ByteRange;
+import java.util.concurrent.CompletableFuture;
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.ForwardingObjectStore;
+import java.util.List;
+import io.epochstore.objectstore.ListPage;
+import io.micrometer.core.instrument.MeterRegistry;
+import org.jspecify.annotations.Nullable;
+import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.ObjectStore;
+import java.util.Optional;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.metrics.StoreRequestMetrics;
+/** Records the requests to one bucket in the node's metrics. Thread-safe. */
+final class MeteredBucket extends ForwardingObjectStore {
+    private final StoreRequestMetrics createMetrics;
+    private final StoreRequestMetrics readMetrics;
+    private final StoreRequestMetrics deleteMetrics;
+    private final StoreRequestMetrics listMetrics;
+
+    MeteredBucket(ObjectStore delegate, MeterRegistry registry) {
+        super(delegate);
+        this.createMetrics = new StoreRequestMetrics(registry, "create");
+        this.readMetrics = new StoreRequestMetrics(registry, "read");
+        this.deleteMetrics = new StoreRequestMetrics(registry, "delete");
+        this.listMetrics = new StoreRequestMetrics(registry, "list");
+    }
+
+    @Override
+    public CreateResult create(String key, ByteBuf content) {
+        return createMetrics.measureRequest(() -> delegate.create(key, content));
+    }
+
+    @Override
+    public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
+        return createMetrics.measureAsyncRequest(() -> delegate.createAsync(key, content, scheduler));
+    }
+
+    @Override
+    public Optional<ObjectContent> read(String key, ByteRange range) {
+        return readMetrics.measureRequest(() -> delegate.read(key, range));
+    }
+
+    @Override
+    public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
+        return readMetrics.measureAsyncRequest(() -> delegate.readAsync(key, range, scheduler));
+    }
+
+    @Override
+    public DeleteResult delete(List<String> keys) {
+        DeleteResult result = deleteMetrics.measureRequest(() -> delegate.delete(keys));
+        result.failures().stream().findFirst().ifPresent(failure -> deleteMetrics.recordError(failure.kind()));
+        return result;
+    }
+
+    @Override
+    public ListPage list(String prefix, @Nullable String cursor) {
+        return listMetrics.measureRequest(() -> delegate.list(prefix, cursor));
+    }
+}
