@@ -1,5 +1,6 @@
 package io.epochstore.localcluster;
 
+import java.util.stream.Collectors;
 import io.epochstore.runtime.network.LoopbackPorts;
 import io.grpc.InsecureChannelCredentials;
 import java.net.URI;
@@ -26,11 +27,14 @@ public final class LocalCluster implements AutoCloseable {
 
     private static final String BUCKET = "epochstore";
 
+    /** A log bucket holds only the bytes of the last checkpoints. */
+    private static final int STORED_PER_LOG_BYTE = 5;
+
     private final ClusterSpec spec;
     private final ProcessLauncher launcher;
     private final CoreAllocation cores;
     private final LocalZooKeeper zooKeeper;
-    private final @Nullable ChildProcess emulator;
+    private final List<ChildProcess> emulators;
     private final String storeUri;
     private final List<LocalNode> nodes;
     private volatile String nodeStoreUri;
@@ -43,24 +47,25 @@ public final class LocalCluster implements AutoCloseable {
         this.cores = cores;
         zooKeeper = new LocalZooKeeper(
                 spec.directory().resolve("zookeeper"), arguments -> launchTool(addListenerArguments(arguments)));
+        String logUri;
         switch (spec.store()) {
             case StoreSpec.Emulated emulated -> {
-                emulator = launchEmulator(emulated);
-                storeUri = "s3://" + BUCKET + "?endpoint=" + toEndpoint(emulator.awaitReady());
+                int chunkBucketCount = emulated.chunkBucketCount();
+                emulators = IntStream.range(0, chunkBucketCount + emulated.logBucketCount()).mapToObj(index -> launchEmulator(emulated, index)).toList();
+                storeUri = formatEmulatorUris(0, chunkBucketCount);
+                logUri = formatEmulatorUris(chunkBucketCount, emulators.size());
             }
             case StoreSpec.External external -> {
-                emulator = null;
+                emulators = List.of();
                 storeUri = external.uri();
+                logUri = external.logUri();
             }
         }
-        launchTool(List.of(
-                        "format",
-                        "--if-absent",
-                        "--store",
-                        storeUri,
-                        "--containers",
-                        Integer.toString(spec.containerCount())))
-                .awaitSuccess();
+        List<String> format = new ArrayList<>(List.of("format", "--if-absent", "--store", storeUri, "--containers", Integer.toString(spec.containerCount())));
+        if (!logUri.isEmpty()) {
+            format.addAll(List.of("--log-store", logUri));
+        }
+        launchTool(format).awaitSuccess();
         nodeStoreUri = storeUri;
         Partition partition = new Partition();
         nodes = IntStream.range(0, spec.nodeCount())
@@ -150,12 +155,17 @@ public final class LocalCluster implements AutoCloseable {
         nodeJvmOptions = List.copyOf(options);
     }
 
-    /** Returns the emulator's {@code host:port}, or empty if the store is external. */
+    /** Returns the first emulator's {@code host:port}, or empty if the store is external. */
     public Optional<String> getEmulatorAddress() {
-        return Optional.ofNullable(emulator).map(ChildProcess::awaitReady);
+        return emulators.stream().findFirst().map(ChildProcess::awaitReady);
     }
 
-    /** Returns the emulator's URL, or empty if the store is external. */
+    /** Returns the URLs of the emulators, by bucket index. */
+    public List<URI> getEmulatorEndpoints() {
+        return emulators.stream().map(emulator -> toEndpoint(emulator.awaitReady())).toList();
+    }
+
+    /** Returns the first emulator's URL, or empty if the store is external. */
     public Optional<URI> getEmulatorEndpoint() {
         return getEmulatorAddress().map(this::toEndpoint);
     }
@@ -174,14 +184,14 @@ public final class LocalCluster implements AutoCloseable {
         return nodes.stream().map(LocalNode::sampleUsage).reduce(ResourceUsage.NONE, ResourceUsage::plus);
     }
 
-    /** Returns the emulator's usage, or empty if the store is external. */
+    /** Returns the emulators' usage, or empty if the store is external. */
     public Optional<ResourceUsage> sampleEmulatorUsage() {
-        return Optional.ofNullable(emulator).map(ChildProcess::sampleUsage);
+        return emulators.stream().map(ChildProcess::sampleUsage).reduce(ResourceUsage::plus);
     }
 
     /** Describes each node or emulator process that exited without being stopped or killed through this class. */
     public List<String> describeUnexpectedExits() {
-        return Stream.concat(Stream.ofNullable(emulator), nodes.stream().flatMap(LocalNode::streamProcesses))
+        return Stream.concat(emulators.stream(), nodes.stream().flatMap(LocalNode::streamProcesses))
                 .flatMap(process -> process.describeUnexpectedExit().stream())
                 .toList();
     }
@@ -194,22 +204,33 @@ public final class LocalCluster implements AutoCloseable {
         cores.close();
     }
 
-    private ChildProcess launchEmulator(StoreSpec.Emulated store) {
+    private String formatEmulatorUris(int firstIndex, int endIndex) {
+        return IntStream.range(firstIndex, endIndex)
+                .mapToObj(index -> "s3://" + BUCKET + formatSuffix(index) + "?endpoint=" + getEmulatorEndpoints().get(index))
+                .collect(Collectors.joining(","));
+    }
+
+    private static String formatSuffix(int bucketIndex) {
+        return bucketIndex == 0 ? "" : "-" + bucketIndex;
+    }
+
+    private ChildProcess launchEmulator(StoreSpec.Emulated store, int index) {
+        long preallocatedMb = store.preallocatedMb() / (index < store.chunkBucketCount() ? store.chunkBucketCount() : STORED_PER_LOG_BYTE);
         List<String> arguments =
-                new ArrayList<>(List.of("emulator", "--port", "0", "--profile", store.profile(), "--bucket", BUCKET));
+                new ArrayList<>(List.of("emulator", "--port", "0", "--profile", store.profile(), "--bucket", BUCKET + formatSuffix(index)));
         arguments.addAll(
                 store.durable()
                         ? List.of(
                                 "--data-directory",
-                                spec.directory().resolve("store").toString())
-                        : List.of("--memory", "--preallocate-mb", Long.toString(store.preallocatedMb())));
+                                spec.directory().resolve("store" + formatSuffix(index)).toString())
+                        : List.of("--memory", "--preallocate-mb", Long.toString(preallocatedMb)));
         if (store.servesHistory()) {
             arguments.addAll(List.of("--history", getHistoryFile().toString()));
         }
         spec.credentials()
                 .ifPresent(tls -> arguments.addAll(
                         List.of("--token-file", tls.getEmulatorTokenFile().toString())));
-        return launchTool(addListenerArguments(arguments));
+        return launcher.launch("emulator" + formatSuffix(index), JvmKind.TOOL, List.of(), cores.getSharedCores(), addListenerArguments(arguments));
     }
 
     private List<String> addListenerArguments(List<String> arguments) {

@@ -28,7 +28,7 @@ final class ControlCommand implements Callable<Integer> {
             showDefaultValue = Visibility.NEVER,
             split = ",",
             paramLabel = "URL",
-            description = "The endpoint of every emulator behind the store.")
+            description = "The endpoint of every emulator behind the store; those of log buckets come last.")
     private List<URI> emulatorEndpoints = new ArrayList<>();
 
     @Option(

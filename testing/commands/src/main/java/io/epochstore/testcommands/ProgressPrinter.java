@@ -38,6 +38,11 @@ final class ProgressPrinter implements BenchmarkListener {
     }
 
     @Override
+    public void onSettlingProgress(String description) {
+ printLine("  settling: %s", description);
+}
+
+    @Override
     public void onFault(String description) {
         printLine("  fault: %s", description);
     }

@@ -1,5 +1,16 @@
 package io.epochstore.harness.admin;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import io.epochstore.protocol.v1.ContainerReport;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.Map;
+import com.google.common.base.Stopwatch;
+import java.util.TreeMap;
+import static com.google.common.base.Preconditions.checkState;
 import io.epochstore.client.AdminClient;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RetentionPolicy;
@@ -14,12 +25,21 @@ import java.util.stream.IntStream;
 public final class Settler {
     private static final int MAX_PASSES = 10;
     private static final int CONCURRENT_REQUESTS = 1000;
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
     private final EpochstoreClient client;
     private final AdminClient admin;
     private final ClusterMonitor monitor;
+ private final Duration timeout;
+ private final Consumer<String> progressListener;
 
-    public Settler(EpochstoreClient client, ClusterMonitor monitor) {
+ /** What each unfinished container is doing. */
+ private final Map<Integer, String> stepByContainer = new ConcurrentSkipListMap<>();
+
+    /** Creates a settler that fails a pass over the containers after {@code timeout}. */
+    public Settler(EpochstoreClient client, ClusterMonitor monitor, Duration timeout, Consumer<String> progressListener) {
+this.timeout = timeout;
+this.progressListener = progressListener;
         this.client = client;
         this.admin = client.getAdmin();
         this.monitor = monitor;
@@ -36,8 +56,8 @@ public final class Settler {
             List<Long> epochs = monitor.getEpochs();
             runForEachContainer(containerId -> {
                 compactAndCollectContainer(containerId);
-                admin.auditContainer(containerId, firstEpoch).get();
-                admin.collectContainer(containerId).get();
+                awaitStep(containerId, "auditing", admin.auditContainer(containerId, firstEpoch));
+                awaitStep(containerId, "collecting", admin.collectContainer(containerId));
             });
             // A takeover during the pass, such as a rebalancing move, leaves new garbage.
             monitor.pollAllNodes();
@@ -61,11 +81,35 @@ public final class Settler {
     }
 
     private void compactAndCollectContainer(int containerId) throws InterruptedException, ExecutionException {
-        admin.compactContainer(containerId).get();
-        admin.collectContainer(containerId).get();
+        awaitStep(containerId, "compacting", admin.compactContainer(containerId));
+        awaitStep(containerId, "collecting", admin.collectContainer(containerId));
     }
 
     private void runForEachContainer(Tasks.Action<Integer> action) throws InterruptedException, ExecutionException {
-        Tasks.runForEach(IntStream.range(0, client.getContainerCount()).boxed().toList(), CONCURRENT_REQUESTS, action);
+        List<Integer> containerIds = IntStream.range(0, client.getContainerCount()).boxed().toList();
+        var pass = new FutureTask<>(() -> {
+            Tasks.runForEach(containerIds, CONCURRENT_REQUESTS, containerId -> {
+                action.run(containerId);
+                stepByContainer.remove(containerId);
+            });
+            return containerIds;
+        });
+        Thread thread = Thread.startVirtualThread(pass);
+        try {
+            for (Stopwatch elapsed = Stopwatch.createStarted(); !thread.join(PROGRESS_INTERVAL); ) {
+                checkState(elapsed.elapsed().compareTo(timeout) < 0, "the cluster has not settled after %s s; unfinished containers: %s", timeout.toSeconds(), stepByContainer);
+                progressListener.accept("containers %s, %d marked chunks".formatted(
+                        stepByContainer.values().stream().collect(Collectors.groupingBy(step -> step, TreeMap::new, Collectors.counting())),
+                        monitor.getContainerReports().stream().mapToLong(ContainerReport::getGarbageChunkCount).sum()));
+            }
+            pass.get();
+        } finally {
+            pass.cancel(true);
+        }
+    }
+
+    private void awaitStep(int containerId, String step, Future<?> completion) throws InterruptedException, ExecutionException {
+        stepByContainer.put(containerId, step);
+        completion.get();
     }
 }

@@ -33,6 +33,9 @@ public interface BenchmarkListener {
     /** Called once a second during the load, {@code seconds} after its start. */
     void onProgress(long seconds, LoadProgress progress);
 
+    /** Called every few seconds while the cluster settles. */
+    void onSettlingProgress(String description);
+
     /** Called when a fault starts, and when it ends. */
     void onFault(String description);
 

@@ -1,5 +1,6 @@
 package io.epochstore.harness.benchmark;
 
+import java.time.Duration;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.emulator.control.LatencyProfile;
 import io.epochstore.harness.admin.ClusterMonitor;
@@ -32,6 +33,8 @@ import java.util.concurrent.ExecutionException;
 /** The part of a run that exists once, however many shards generate load: faults, observation and settling. */
 final class ClusterRun implements AutoCloseable {
     private static final long SAMPLE_INTERVAL_MICROS = 250_000;
+ private static final Duration MIN_SETTLING_TIMEOUT = Duration.ofMinutes(10);
+ private static final int SETTLING_PER_LOAD_SECOND = 5;
 
     private final Workload workload;
     private final Emulators emulators;
@@ -55,11 +58,11 @@ final class ClusterRun implements AutoCloseable {
         this.emulators = emulators;
         this.cluster = cluster;
         this.listener = listener;
-        emulators.setProfile(LatencyProfile.parse(workload.storeProfile()));
+        emulators.setProfiles(LatencyProfile.parse(workload.storeProfile()), LatencyProfile.parse(workload.logStoreProfile()));
         client = EpochstoreClient.connect(LoadGenerator.createClientConfig(workload, endpoint));
         workload.checkContainerCount(client.getContainerCount());
         monitor = new ClusterMonitor(client.getAdmin(), workload.nodes(), this::onTakeover, violations);
-        settler = new Settler(client, monitor);
+        settler = new Settler(client, monitor, MIN_SETTLING_TIMEOUT.plusSeconds((long) (SETTLING_PER_LOAD_SECOND * workload.durationSeconds())), listener::onSettlingProgress);
     }
 
     /** Finishes the work that the warmup deferred, so that the measurement does not include it. */
@@ -146,7 +149,7 @@ final class ClusterRun implements AutoCloseable {
 
     /** The pause of retention is lost with ZooKeeper's data, so the limits themselves are removed, unmeasured. */
     private void prepareVerification() throws InterruptedException, ExecutionException {
-        emulators.setProfile(LatencyProfile.NONE);
+        emulators.setProfiles(LatencyProfile.NONE, LatencyProfile.NONE);
         settler.removeRetentionLimits();
         client.getAdmin().setRetentionPaused(false).get();
         settler.settleCluster(BenchmarkStore.getFirstRunEpoch(workload));

@@ -1,5 +1,6 @@
 package io.epochstore.harness.benchmark;
 
+import java.util.stream.IntStream;
 import static java.util.stream.Collectors.joining;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -93,19 +94,19 @@ public final class LocalBenchmark {
             tls.getTrustProperties().forEach(System::setProperty);
         });
         return new StoreSpec.Emulated(
-                LatencyProfile.NONE.toString(), false, estimateStoredMb(), /* servesHistory= */ true);
+                LatencyProfile.NONE.toString(), false, estimateStoredMb(), /* servesHistory= */ true, workload.buckets(), workload.logBuckets());
     }
 
     /** Runs under a new, unique prefix in the buckets of {@code storeUri}, and deletes that prefix if the run passes. */
     public Report runOnStore(String storeUri) throws IOException, InterruptedException, ExecutionException {
         workload.checkEmulatorUnneeded();
         String runPrefix = "bench-" + UUID.randomUUID() + "/";
-        String runUri = StoreUri.parseList(storeUri).stream()
-                .map(uri -> uri.appendPrefix(runPrefix).toString())
-                .collect(joining(","));
+        List<StoreUri> buckets = StoreUri.parseList(storeUri);
+        String runUri = formatRunUris(buckets, runPrefix + "chunks-", Math.max(buckets.size(), workload.buckets()));
+        String logUri = formatRunUris(buckets, runPrefix + "log-", workload.logBuckets());
         boolean deleted = false;
         try (BenchmarkStore store = new BenchmarkStore(runUri)) {
-            Report report = runOnCluster(new StoreSpec.External(runUri), this::verifyRun);
+            Report report = runOnCluster(new StoreSpec.External(runUri, logUri), this::verifyRun);
             deleted = report.violationCount() == 0 && store.deleteAllObjects() == 0;
             return report;
         } finally {
@@ -113,6 +114,13 @@ public final class LocalBenchmark {
                 LOG.warn("Any objects of this run remain in {}", runUri);
             }
         }
+    }
+
+    /** Returns {@code count} locations with distinct prefixes, in each of {@code buckets} in turn. */
+    private static String formatRunUris(List<StoreUri> buckets, String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> buckets.get(index % buckets.size()).appendPrefix(prefix + index + "/").toString())
+                .collect(joining(","));
     }
 
     /** Page faults on new memory would delay the emulator's responses, so it allocates for the load in advance. */
@@ -136,7 +144,7 @@ public final class LocalBenchmark {
                 directory, storeSpec, workload.nodes(), workload.containers(), 0, workload.nodeCores(), partitionable);
         try (LocalCluster cluster = LocalCluster.startWithoutNodes(spec.withCredentials(credentials));
                 Emulators emulators =
-                        new Emulators(cluster.getEmulatorEndpoint().stream().toList());
+                        new Emulators(cluster.getEmulatorEndpoints(), workload.logBuckets());
                 BenchmarkStore store = new BenchmarkStore(cluster.getStoreUri())) {
             Optional<History> history = preloadHistory(cluster, store, emulators);
             cluster.setNodeOptions(options.nodeOptions());

@@ -1,5 +1,8 @@
 package io.epochstore.harness.fault;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import io.epochstore.harness.store.Emulators;
 import io.epochstore.harness.task.TaskGroup;
 import io.epochstore.harness.task.Tasks;
 import io.epochstore.harness.trace.RunClock;
@@ -70,6 +73,15 @@ public final class FaultDriver implements AutoCloseable {
             case STORE_ERRORS, STORE_SLOWDOWN, STORE_LOST_RESPONSES -> injectStoreFault(fault, listAllContainers());
             // Deletions and reads must yield to appends, so no container is excluded from the steady-state figures.
             case STORE_THROTTLE, STORE_REQUEST_LIMIT -> injectStoreFault(fault, List.of());
+            case BUCKET_SLOWDOWN, BUCKET_OUTAGE -> injectBucketFault(fault, listAllContainers());
+            case LOG_BUCKET_OUTAGE -> injectBucketFault(fault, List.of());
+            // The rules stay through settling and the read-back.
+            case LOG_BUCKET_LOSS -> {
+                try (var _ = log.startFault(fault.type(), describeBuckets(fault), List.of())) {
+                    var _ = installBucketRules(fault);
+                    RunClock.sleepUntil(context.window().endMicros());
+                }
+            }
             case WRITER_RECONNECT -> recordReconnection(fault);
             // The load generator closes the subscriptions.
             case READER_RESTART -> {
@@ -86,9 +98,31 @@ public final class FaultDriver implements AutoCloseable {
 
     private void injectStoreFault(Fault fault, List<Integer> containerIds) throws InterruptedException {
         try (var _ = log.startFault(fault.type(), "all nodes", containerIds);
-                var _ = context.emulators().installRules(StoreFaultRules.createRules(fault))) {
+                var _ = context.emulators().installRules(StoreFaultRules.createRules(fault, context.workload().buckets()))) {
             context.sleepForDuration(fault);
         }
+    }
+
+    private void injectBucketFault(Fault fault, List<Integer> containerIds) throws InterruptedException {
+        try (var _ = log.startFault(fault.type(), describeBuckets(fault), containerIds);
+                var _ = installBucketRules(fault)) {
+            context.sleepForDuration(fault);
+        }
+    }
+
+    private Emulators.InstalledRules installBucketRules(Fault fault) {
+        return context.emulators().installRules(StoreFaultRules.createRules(fault, context.workload().buckets()), selectBuckets(fault));
+    }
+
+    private String describeBuckets(Fault fault) {
+        return "buckets " + selectBuckets(fault);
+    }
+
+    /** Successive faults of a workload act on successive buckets. */
+    private List<Integer> selectBuckets(Fault fault) {
+        List<Integer> buckets = new ArrayList<>(context.emulators().listBuckets(fault.type().affectsLogBuckets()));
+        Collections.rotate(buckets, Long.hashCode(context.workload().seed()) - context.workload().faults().indexOf(fault));
+        return buckets.subList(0, Math.min(buckets.size(), fault.countTargets()));
     }
 
     /** The load generator injects this fault. It lasts until the writers' backlog has drained. */

@@ -13,10 +13,10 @@ final class StoreFaultRules {
 
     private StoreFaultRules() {}
 
-    static List<FaultRule> createRules(Fault fault) {
+    static List<FaultRule> createRules(Fault fault, int bucketCount) {
         return switch (fault.type()) {
             case STORE_ERRORS -> createErrorRules(fault.fraction());
-            case STORE_SLOWDOWN ->
+            case STORE_SLOWDOWN, BUCKET_SLOWDOWN ->
                 List.of(FaultRule.of(new FaultAction.SlowDown(fault.multiplier()))
                         .withFraction(fault.fraction() == 0 ? 1 : fault.fraction()));
             case STORE_LOST_RESPONSES ->
@@ -24,7 +24,8 @@ final class StoreFaultRules {
             case STORE_THROTTLE ->
                 List.of(FaultRule.of(new FaultAction.Throttle(fault.count()))
                         .withOperations(Operation.PUT, Operation.DELETE));
-            case STORE_REQUEST_LIMIT -> List.of(FaultRule.of(new FaultAction.Throttle(fault.count())));
+            case STORE_REQUEST_LIMIT -> List.of(FaultRule.of(new FaultAction.Throttle((double) fault.count() / bucketCount)));
+            case BUCKET_OUTAGE, LOG_BUCKET_OUTAGE, LOG_BUCKET_LOSS -> List.of(FaultRule.of(new FaultAction.Drop()));
             default -> throw new IllegalArgumentException(fault.type() + " does not act on the store");
         };
     }

@@ -33,10 +33,10 @@ public record ClusterResult(
         Cost cost,
         Violations.Summary violations) {
 
-    /** Each figure is null if its processes are not under the harness's control. */
+    /** Each figure is null if its processes are not under the harness's control. {@code traffic} includes {@code logBucketTraffic}. */
     public record Cost(
             @Nullable Double nodeCpuSeconds,
             @Nullable Long peakNodeRssBytes,
             @Nullable Double emulatorCpuSeconds,
-            @Nullable StoreTraffic traffic) {}
+            @Nullable StoreTraffic traffic, @Nullable StoreTraffic logBucketTraffic) {}
 }

@@ -1,5 +1,6 @@
 package io.epochstore.harness.report;
 
+import io.epochstore.harness.workload.FaultType;
 import io.epochstore.harness.admin.Takeover;
 import io.epochstore.harness.fault.FaultEvent;
 import io.epochstore.harness.trace.Interval;
@@ -29,9 +30,7 @@ record Disruption(int containerId, Category category, Interval interval, Optiona
         }
         for (Takeover takeover : findUnexplained(takeovers, disruptions)) {
             if (takeover.planned()) {
-                Interval interval = new Interval(takeover.assignedMicros(), takeover.servingMicros());
-                disruptions.add(
-                        new Disruption(takeover.containerId(), Category.PLANNED, interval, Optional.of(takeover)));
+disruptions.add(attributeMove(takeover, faults));
             }
         }
         return disruptions;
@@ -62,19 +61,29 @@ record Disruption(int containerId, Category category, Interval interval, Optiona
                 .toList();
     }
 
+    /** A handoff during a bucket's slowdown belongs to that fault, and leaves no more out of the steady figures. */
+    private static Disruption attributeMove(Takeover move, List<FaultEvent> faults) {
+        return faults.stream()
+                .filter(fault -> fault.type() == FaultType.BUCKET_SLOWDOWN && fault.active().contains(move.assignedMicros()))
+                .map(fault -> fault.active().startMicros())
+                .map(start -> new Disruption(move.containerId(), Category.BUCKET, new Interval(start, start), Optional.of(move)))
+                .findFirst()
+                .orElseGet(() -> new Disruption(move.containerId(), Category.PLANNED, new Interval(move.assignedMicros(), move.servingMicros()), Optional.of(move)));
+    }
+
     private static Disruption attributeFault(FaultEvent fault, int containerId, List<Takeover> takeovers) {
         Category category = fault.type().getCategory();
         long startMicros = fault.active().startMicros();
         Interval attributed = switch (category) {
             case CRASH -> new Interval(startMicros, Long.MAX_VALUE);
             case PLANNED, SILENT -> fault.active().extendBy(ATTRIBUTION_SECONDS);
-            case COORDINATOR, STORE, CLIENT -> new Interval(startMicros, startMicros);
+            case COORDINATOR, STORE, BUCKET, CLIENT -> new Interval(startMicros, startMicros);
         };
         Optional<Takeover> takeover = takeovers.stream()
                 .filter(each -> each.containerId() == containerId && attributed.contains(each.servingMicros()))
                 .findFirst();
-        long endMicros =
-                takeover.map(Takeover::servingMicros).orElse(fault.active().endMicros());
+        // Nodes must avoid a slow bucket, so only the margin that follows the start of the fault is left out.
+        long endMicros = takeover.map(Takeover::servingMicros).orElse(fault.type() == FaultType.BUCKET_SLOWDOWN ? startMicros : fault.active().endMicros());
         return new Disruption(containerId, category, new Interval(startMicros, endMicros), takeover);
     }
 }

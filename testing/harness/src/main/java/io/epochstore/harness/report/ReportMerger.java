@@ -217,12 +217,19 @@ public final class ReportMerger {
         putTraffic("readAmplification", StoreTraffic::readBytes, (double) acknowledgedBytes);
         putTraffic(
                 "requestDollarsPerTB",
-                RequestPrices.forProfile(cluster.workload().storeProfile())::computeDollars,
+                this::computeRequestDollars,
                 gigabytes / 1000);
         putTraffic("peakStoreConnections", StoreTraffic::peakNodeConnections, 1);
         putNumber("collectedChunksPerSecond", cluster.garbage().collectedChunksPerSecond());
         fields.put("peakGarbageBytes", cluster.garbage().peakBytes());
         putNumber("maxGarbageAgeSeconds", cluster.garbage().maxAgeMillis() / 1000.0);
+    }
+
+    private double computeRequestDollars(StoreTraffic traffic) {
+        RequestPrices prices = RequestPrices.forProfile(cluster.workload().storeProfile());
+        RequestPrices logPrices = RequestPrices.forProfile(cluster.workload().logStoreProfile());
+        StoreTraffic logTraffic = cluster.cost().logBucketTraffic();
+        return prices.computeDollars(traffic) + (logTraffic == null ? 0 : logPrices.computeDollars(logTraffic) - prices.computeDollars(logTraffic));
     }
 
     private Histogram collectStalls(Category category) {

@@ -117,20 +117,22 @@ public final class TraceAnalyzer {
         addStalls(disruptionIndexesByContainer.get(containerId), startMicros, endMicros);
     }
 
-    /** An append that a node failure delayed counts under that failure, and not under a move near it. */
+    /** A move that a node failure overlaps, and any append that one delayed, count only under that failure. */
     private void addStalls(List<Integer> disruptionIndexes, long startMicros, long endMicros) {
-        boolean delayedByFailure = disruptionIndexes.stream()
-                .map(disruptions::get)
-                .anyMatch(each ->
-                        each.category().isNodeFailure() && each.interval().overlaps(startMicros, endMicros));
         for (int index : disruptionIndexes) {
             Disruption disruption = disruptions.get(index);
             if (disruption.interval().extendBy(STALL_MARGIN_SECONDS).overlaps(startMicros, endMicros)
-                    && !(delayedByFailure && disruption.category() == FaultType.Category.PLANNED)) {
+                    && !(disruption.category() == FaultType.Category.PLANNED && (overlapsFailure(disruptionIndexes, startMicros, endMicros) || overlapsFailure(disruptionIndexes, disruption.interval().startMicros(), disruption.interval().endMicros())))) {
                 stallMicros[index] =
                         Math.max(stallMicros[index], disruption.computeStallMicros(startMicros, endMicros));
             }
         }
+    }
+
+    private boolean overlapsFailure(List<Integer> disruptionIndexes, long startMicros, long endMicros) {
+        return disruptionIndexes.stream()
+                .map(disruptions::get)
+                .anyMatch(each -> each.category().isNodeFailure() && each.interval().overlaps(startMicros, endMicros));
     }
 
     private void addIfSteady(Metric metric, int containerId, long startMicros, long endMicros) {

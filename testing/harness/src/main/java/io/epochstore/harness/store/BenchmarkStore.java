@@ -1,5 +1,9 @@
 package io.epochstore.harness.store;
 
+import java.time.Duration;
+import io.epochstore.core.bucket.MonitoredBuckets;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.Format;
@@ -24,16 +28,18 @@ import java.util.List;
 /** The harness's connection to a cluster's buckets. Thread-safe; all methods block. */
 public final class BenchmarkStore implements AutoCloseable {
     private static final String CLIENT_NAME = "bench";
+ private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(5);
 
     private final Environment environment = SystemEnvironment.create();
     private final String storeUri;
     private final S3Stores connections;
-    private final ObjectStore objects;
+    
+/** Loaded at the first use, since the store may not yet be formatted. */
+private final Supplier<MonitoredBuckets> buckets = Suppliers.memoize(this::loadBuckets);
 
     public BenchmarkStore(String storeUri) {
         this.storeUri = storeUri;
         connections = S3Stores.open(StoreUri.parseList(storeUri), environment, ByteBufAllocator.DEFAULT, CLIENT_NAME);
-        objects = connections.getRetryingStore();
     }
 
     /** Returns the lowest epoch that the nodes of a run write, as opposed to the preloader. */
@@ -55,23 +61,23 @@ public final class BenchmarkStore implements AutoCloseable {
                 endMillis,
                 storeUri,
                 new SegmentPlan(workload).getNames()));
-        HistoryPreloader.preload(history, objects, environment);
+        HistoryPreloader.preload(history, getObjects(), environment);
         return history;
     }
 
     public FsckReport runFsck(FsckOptions options) {
-        return new Fsck(objects, loadClusterRecord(), environment, options).run();
+        return new Fsck(getObjects(), buckets.get(), loadClusterRecord(), environment, options).run();
     }
 
     public boolean containsKey(String key) {
-        return objects.exists(key);
+        return getObjects().exists(key);
     }
 
     public List<ListPage.Entry> listObjects(String prefix) {
         List<ListPage.Entry> entries = new ArrayList<>();
         String cursor = null;
         do {
-            ListPage page = objects.list(prefix, cursor);
+            ListPage page = getObjects().list(prefix, cursor);
             entries.addAll(page.objects());
             cursor = page.nextCursor();
         } while (cursor != null);
@@ -81,7 +87,7 @@ public final class BenchmarkStore implements AutoCloseable {
     /** Deletes every object under the store URI's prefixes, and returns how many remain. */
     public int deleteAllObjects() {
         List<String> keys = listObjects("").stream().map(ListPage.Entry::key).toList();
-        Lists.partition(keys, ObjectStore.MAX_DELETE_KEYS).forEach(objects::delete);
+        Lists.partition(keys, ObjectStore.MAX_DELETE_KEYS).forEach(getObjects()::delete);
         return listObjects("").size();
     }
 
@@ -92,5 +98,16 @@ public final class BenchmarkStore implements AutoCloseable {
 
     private ClusterRecord loadClusterRecord() {
         return ClusterRecord.load(connections.getRetryingBuckets());
+    }
+
+    private ObjectStore getObjects() {
+        return buckets.get().getRetryingStore();
+    }
+
+    private MonitoredBuckets loadBuckets() {
+        var loaded = new MonitoredBuckets(loadClusterRecord(), connections.getBuckets(), connections::openBucket, environment);
+        loaded.loadRecord();
+        var _ = loaded.findUnusableBuckets(VERIFICATION_TIMEOUT);
+        return loaded;
     }
 }

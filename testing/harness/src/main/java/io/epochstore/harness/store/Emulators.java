@@ -1,5 +1,6 @@
 package io.epochstore.harness.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.emulator.control.EmulatorClient;
 import io.epochstore.emulator.control.EmulatorStatistics;
 import io.epochstore.emulator.control.FaultRule;
@@ -29,8 +30,12 @@ public final class Emulators implements AutoCloseable {
     }
 
     private final List<EmulatorClient> emulators;
+    private final int chunkBucketCount;
 
-    public Emulators(List<URI> endpoints) {
+    /** Each of {@code endpoints} serves one bucket. The last {@code logBucketCount} serve the log buckets. */
+    public Emulators(List<URI> endpoints, int logBucketCount) {
+        checkArgument(endpoints.isEmpty() || endpoints.size() > logBucketCount, "%s emulators cannot serve a chunk bucket and %s log buckets", endpoints.size(), logBucketCount);
+        chunkBucketCount = Math.max(0, endpoints.size() - logBucketCount);
         emulators = endpoints.stream().map(EmulatorClient::new).toList();
     }
 
@@ -38,8 +43,15 @@ public final class Emulators implements AutoCloseable {
         return emulators.isEmpty();
     }
 
-    public void setProfile(LatencyProfile profile) {
-        emulators.forEach(emulator -> emulator.setProfile(profile));
+    /** Returns the indexes of the log buckets, or else of the chunk buckets. */
+    public List<Integer> listBuckets(boolean log) {
+        return (log ? IntStream.range(chunkBucketCount, emulators.size()) : IntStream.range(0, chunkBucketCount)).boxed().toList();
+    }
+
+    public void setProfiles(LatencyProfile chunkProfile, LatencyProfile logProfile) {
+        for (int index = 0; index < emulators.size(); index++) {
+            emulators.get(index).setProfile(index < chunkBucketCount ? chunkProfile : logProfile);
+        }
     }
 
     public void loadVirtualObjects() {
@@ -47,7 +59,11 @@ public final class Emulators implements AutoCloseable {
     }
 
     public InstalledRules installRules(List<FaultRule> rules) {
-        return new InstalledRules(emulators.stream()
+        return installRules(rules, IntStream.range(0, emulators.size()).boxed().toList());
+    }
+
+    public InstalledRules installRules(List<FaultRule> rules, List<Integer> buckets) {
+        return new InstalledRules(buckets.stream().map(emulators::get)
                 .flatMap(emulator -> rules.stream().map(rule -> new InstalledRule(emulator, emulator.addFault(rule))))
                 .toList());
     }
@@ -62,7 +78,15 @@ public final class Emulators implements AutoCloseable {
 
     /** Returns the traffic since {@link #readStatistics} returned {@code before}. */
     public StoreTraffic measureTrafficSince(List<EmulatorStatistics> before) {
-        List<EmulatorStatistics> after = readStatistics();
+        return computeTraffic(before, readStatistics());
+    }
+
+    /** Like {@link #measureTrafficSince}, for the log buckets alone. */
+    public StoreTraffic measureLogTrafficSince(List<EmulatorStatistics> before) {
+        return computeTraffic(before.subList(chunkBucketCount, emulators.size()), readStatistics().subList(chunkBucketCount, emulators.size()));
+    }
+
+    private static StoreTraffic computeTraffic(List<EmulatorStatistics> before, List<EmulatorStatistics> after) {
         ToLongFunction<ToLongFunction<EmulatorStatistics>> increase =
                 counter -> sumCounter(after, counter) - sumCounter(before, counter);
         return new StoreTraffic(

@@ -8,8 +8,13 @@ import io.epochstore.protocol.Routing;
  * @param payloadSeed distinguishes this segment's payloads from those of all others
  * @param preloadedLength the offset of the run's first append
  * @param retentionMillis the age limit, or 0 if there is none
+ * @param payloadFile the gzip file from which payloads are taken, or an empty string for incompressible ones
  */
-public record TracedSegment(String name, long id, long payloadSeed, long preloadedLength, long retentionMillis) {
+public record TracedSegment(String name, long id, long payloadSeed, long preloadedLength, long retentionMillis, String payloadFile) {
+    public TracedSegment(String name, long id, long payloadSeed, long preloadedLength, long retentionMillis) {
+        this(name, id, payloadSeed, preloadedLength, retentionMillis, "");
+    }
+
     public int computeContainerId() {
         return Routing.getContainerOfSegment(id);
     }
@@ -23,7 +28,11 @@ public record TracedSegment(String name, long id, long payloadSeed, long preload
 
     void fillPayload(Append append, int position, byte[] target, int length) {
         long key = Payloads.computeKey(payloadSeed, append.writer(), append.sequence());
-        Payloads.fillBytes(key, position, target, length);
+        if (payloadFile.isEmpty()) {
+            Payloads.fillBytes(key, position, target, length);
+        } else {
+            PayloadFile.load(payloadFile).fillBytes(key, position, target, length);
+        }
     }
 
     @Override

@@ -30,7 +30,7 @@ public record Fault(
         checkNonNegative("multiplier", multiplier);
         switch (type) {
             case STORE_THROTTLE, STORE_REQUEST_LIMIT -> checkPositive("count", count);
-            case STORE_SLOWDOWN -> checkPositive("multiplier", multiplier);
+            case STORE_SLOWDOWN, BUCKET_SLOWDOWN -> checkPositive("multiplier", multiplier);
             case STORE_ERRORS, STORE_LOST_RESPONSES, MASS_TRUNCATE, WRITER_RECONNECT ->
                 checkPositive("fraction", fraction);
             default -> {}
@@ -44,7 +44,7 @@ public record Fault(
         return !target.isEmpty();
     }
 
-    /** Returns how many nodes or containers the fault acts on: one if {@code count} is absent. */
+    /** Returns how many nodes, containers or buckets the fault acts on: one if {@code count} is absent. */
     public int countTargets() {
         return Math.max(1, count);
     }

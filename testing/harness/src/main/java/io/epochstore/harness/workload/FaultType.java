@@ -21,6 +21,10 @@ public enum FaultType {
     STORE_THROTTLE(Category.STORE),
     STORE_REQUEST_LIMIT(Category.STORE),
     STORE_LOST_RESPONSES(Category.STORE),
+    BUCKET_SLOWDOWN(Category.BUCKET),
+    BUCKET_OUTAGE(Category.BUCKET),
+    LOG_BUCKET_OUTAGE(Category.BUCKET),
+    LOG_BUCKET_LOSS(Category.BUCKET),
     MASS_TRUNCATE(Category.CLIENT),
     READER_RESTART(Category.CLIENT),
     WRITER_RECONNECT(Category.CLIENT);
@@ -35,6 +39,8 @@ public enum FaultType {
         SILENT,
         COORDINATOR,
         STORE,
+/** Some buckets are slow or down, and the others are not. */
+BUCKET,
         /** The load generator injects the fault through the public client. */
         CLIENT;
 
@@ -62,8 +68,12 @@ public enum FaultType {
         return category;
     }
 
+    public boolean affectsLogBuckets() {
+        return this == LOG_BUCKET_OUTAGE || this == LOG_BUCKET_LOSS;
+    }
+
     boolean requiresEmulator() {
-        return category == Category.STORE || this == ISOLATE_FROM_STORE || this == KILL_WITH_DELAYED_WRITES;
+        return category == Category.STORE || category == Category.BUCKET || this == ISOLATE_FROM_STORE || this == KILL_WITH_DELAYED_WRITES;
     }
 
     /** Returns the spelling used in workload files. */

@@ -1,5 +1,6 @@
 package io.epochstore.harness.workload;
 
+import io.epochstore.core.bucket.BucketEditor;
 import static io.epochstore.harness.workload.FieldChecks.checkFraction;
 import static io.epochstore.harness.workload.FieldChecks.checkNonNegative;
 import static io.epochstore.harness.workload.FieldChecks.checkPositive;
@@ -40,10 +41,11 @@ public record Workload(
         double writerChurnPerSecond,
         long historyChunksPerContainer,
         double historySpanSeconds,
-        String storeProfile,
+        String storeProfile, int buckets, int logBuckets, String logStoreProfile, String payloadFile,
         List<Fault> faults) {
     public static final double BYTES_PER_MB = 1e6;
     private static final int MAX_CONTAINERS = 65_536;
+    private static final int MAX_BUCKETS = 256;
     private static final int MAX_HANDLES = 10_000_000;
 
     /** An append size and its relative frequency. */
@@ -92,9 +94,19 @@ public record Workload(
         checkNonNegative("writerChurnPerSecond", writerChurnPerSecond);
         checkNonNegative("historyChunksPerContainer", (double) historyChunksPerContainer);
         checkNonNegative("historySpanSeconds", historySpanSeconds);
-        storeProfile = normalizeProfile(storeProfile);
+        storeProfile = normalizeProfile("storeProfile", storeProfile);
+        logStoreProfile = logStoreProfile.isEmpty() ? storeProfile : normalizeProfile("logStoreProfile", logStoreProfile);
+        checkRange("buckets", buckets, 0, MAX_BUCKETS);
+        buckets = Math.max(1, buckets);
+        if (!BucketEditor.LOG_BUCKET_COUNTS.contains(logBuckets)) {
+            throw new WorkloadException("logBuckets must be 0, 1 or 3, but is " + logBuckets);
+        }
         for (int index = 0; index < faults.size(); index++) {
             checkRange("faults[" + index + "].atSeconds", faults.get(index).atSeconds(), 0, durationSeconds);
+            Fault fault = faults.get(index);
+            if (fault.type().getCategory() == FaultType.Category.BUCKET) {
+                checkRange("faults[" + index + "].count", fault.countTargets(), 1, fault.type().affectsLogBuckets() ? logBuckets : buckets);
+            }
         }
         appendSizes = List.copyOf(appendSizes);
         bursts = List.copyOf(bursts);
@@ -143,11 +155,11 @@ public record Workload(
         }
     }
 
-    private static String normalizeProfile(String text) {
+    private static String normalizeProfile(String field, String text) {
         try {
             return (text.isEmpty() ? LatencyProfile.NONE : LatencyProfile.parse(text)).toString();
         } catch (IllegalArgumentException e) {
-            throw new WorkloadException("storeProfile: " + e.getMessage(), e);
+            throw new WorkloadException(field + ": " + e.getMessage(), e);
         }
     }
 }

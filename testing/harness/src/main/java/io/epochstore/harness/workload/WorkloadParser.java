@@ -1,5 +1,7 @@
 package io.epochstore.harness.workload;
 
+import java.nio.file.Files;
+import java.io.InputStream;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonLocation;
@@ -17,6 +19,7 @@ import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.zip.GZIPInputStream;
 
 /** Reads workload files. Every failure is a {@link WorkloadException} that names the offending field or position. */
 public final class WorkloadParser {
@@ -36,7 +39,7 @@ public final class WorkloadParser {
      */
     public static Workload parseFile(Path file, Map<String, String> overrides) {
         try {
-            return convertTree(JSON.readTree(file.toFile()), overrides);
+            return convertTree(JSON.readTree(file.toFile()), overrides, file);
         } catch (JsonProcessingException e) {
             throw new WorkloadException(file + ": " + describeError(e), e);
         } catch (WorkloadException e) {
@@ -49,19 +52,35 @@ public final class WorkloadParser {
     /** Parses a workload from JSON text. */
     public static Workload parseText(String json) {
         try {
-            return convertTree(JSON.readTree(json), Map.of());
+            return convertTree(JSON.readTree(json), Map.of(), Path.of("workload.json"));
         } catch (JsonProcessingException e) {
             throw new WorkloadException(describeError(e), e);
         }
     }
 
-    private static Workload convertTree(JsonNode tree, Map<String, String> overrides) throws JsonProcessingException {
+    private static Workload convertTree(JsonNode tree, Map<String, String> overrides, Path file) throws JsonProcessingException {
         if (!(tree instanceof ObjectNode object)) {
             throw new WorkloadException("a workload must be a JSON object");
         }
         overrides.forEach((field, value) -> object.set(field, parseOverride(value)));
         rejectUnknownFields(object, Workload.class, "");
+        String payloadFile = object.path("payloadFile").asText("");
+        if (!payloadFile.isEmpty()) {
+            object.put("payloadFile", checkPayloadFile(file.resolveSibling(payloadFile)));
+        }
         return JSON.treeToValue(object, Workload.class);
+    }
+
+    /** Returns the absolute path of {@code file}, which must be a gzip file with content. */
+    private static String checkPayloadFile(Path file) {
+        try (InputStream compressed = Files.newInputStream(file); InputStream input = new GZIPInputStream(compressed)) {
+            if (input.read() < 0) {
+                throw new WorkloadException("payloadFile " + file + " has no content");
+            }
+            return file.toRealPath().toString();
+        } catch (IOException e) {
+            throw new WorkloadException("cannot read payloadFile " + file + " as a gzip file: " + e, e);
+        }
     }
 
     private static JsonNode parseOverride(String value) {

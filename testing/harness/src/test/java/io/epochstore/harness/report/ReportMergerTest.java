@@ -45,7 +45,7 @@ class ReportMergerTest {
             List.of(2L, 2L),
             new GarbageSummary(null, 0, 0),
             null,
-            new ClusterResult.Cost(2.0, null, null, null),
+            new ClusterResult.Cost(2.0, null, null, null, null),
             new Violations().toSummary());
 
     @Test
