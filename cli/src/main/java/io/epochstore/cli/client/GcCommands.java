@@ -1,5 +1,6 @@
 package io.epochstore.cli.client;
 
+import io.epochstore.cli.output.TextTable;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;

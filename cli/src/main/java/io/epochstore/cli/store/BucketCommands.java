@@ -18,7 +18,7 @@ import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.SystemEnvironment;
-import io.epochstore.cli.client.TextTable;
+import io.epochstore.cli.output.TextTable;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecord.State;

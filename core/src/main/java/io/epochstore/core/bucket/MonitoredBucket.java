@@ -1,5 +1,14 @@
 package io.epochstore.core.bucket;
 
+import io.epochstore.objectstore.DeleteResult;
+import java.time.Duration;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import com.google.common.collect.Maps;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.buffer.ByteBuf;
 import io.epochstore.objectstore.ByteRange;
@@ -36,10 +45,16 @@ final class MonitoredBucket extends ForwardingObjectStore {
     private static final int PROBE_INTERVAL_TICKS = 3;
     private static final int MAX_CONCURRENT_PROBES = 32;
 
+    private static final Duration MAX_DELETE_DELAY = Duration.ofSeconds(30);
+
     private final Environment environment;
     private final RequestTracker readTracker = new RequestTracker();
     private final RequestTracker createTracker = new RequestTracker();
     private final AtomicInteger probeCount = new AtomicInteger();
+
+    /** The key of each create in flight. */
+    @GuardedBy("itself")
+    private final Map<CompletableFuture<?>, String> createKeys = new LinkedHashMap<>();
 
     private volatile BucketStatus status = new BucketStatus(0, 0, 0, 0, false);
 
@@ -124,7 +139,28 @@ final class MonitoredBucket extends ForwardingObjectStore {
     @Override
     public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
         int sizeBytes = content.readableBytes();
-        return trackAsync(createTracker, delegate.createAsync(key, content, scheduler), _ -> sizeBytes);
+        CompletableFuture<CreateResult> request = delegate.createAsync(key, content, scheduler);
+        synchronized (createKeys) {
+            createKeys.put(request, key);
+        }
+        Futures.addListener(request, () -> {
+            synchronized (createKeys) {
+                createKeys.remove(request);
+            }
+        });
+        return trackAsync(createTracker, request, _ -> sizeBytes);
+    }
+
+    /** Waits for this process's creates of {@code keys}, since an abandoned upload that ends later leaves an orphan. */
+    @Override
+    public DeleteResult delete(List<String> keys) {
+        Set<String> deleted = new HashSet<>(keys);
+        CompletableFuture<?>[] unfinished;
+        synchronized (createKeys) {
+            unfinished = Maps.filterValues(createKeys, deleted::contains).keySet().toArray(CompletableFuture<?>[]::new);
+        }
+        environment.scheduler().awaitCompletion(CompletableFuture.allOf(unfinished), MAX_DELETE_DELAY);
+        return delegate.delete(keys);
     }
 
     @Override

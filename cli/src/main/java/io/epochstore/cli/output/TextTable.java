@@ -1,4 +1,4 @@
-package io.epochstore.cli.client;
+package io.epochstore.cli.output;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 public final class TextTable {
     private TextTable() {}
 
-    static String formatMegabytes(long bytes) {
+    public static String formatMegabytes(long bytes) {
         return String.format(Locale.ROOT, "%.1f", bytes / 1e6);
     }
 
