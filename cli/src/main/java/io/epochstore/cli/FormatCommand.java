@@ -1,12 +1,11 @@
 package io.epochstore.cli;
 
-import io.epochstore.core.bucket.BucketEditor;
-import io.epochstore.core.format.layout.BucketRecord;
-import io.epochstore.cli.config.BucketSafetyOption;
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.cli.config.BucketSafetyOption;
 import io.epochstore.cli.config.StoreOption;
+import io.epochstore.core.bucket.BucketEditor;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.objectstore.ObjectStore;
@@ -17,6 +16,7 @@ import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.server.assignment.Coordinator;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -42,13 +42,19 @@ final class FormatCommand implements Runnable {
             description = "The number of containers. It cannot change later.")
     private int containerCount;
 
-    @Option(names = "--log-store", paramLabel = "URI", description = "One or three comma-separated buckets for the log. By default it is in the buckets of --store.")
+    @Option(
+            names = "--log-store",
+            paramLabel = "URI",
+            description =
+                    "One or three comma-separated buckets for the log. By default it is in the buckets of --store.")
     private @Nullable String logUris;
 
     @Mixin
     private BucketSafetyOption safety;
 
-    @Option(names = "--if-absent", description = "Accept an existing cluster even if its container count or log buckets differ.")
+    @Option(
+            names = "--if-absent",
+            description = "Accept an existing cluster even if its container count or log buckets differ.")
     private boolean ifAbsent;
 
     @Override
@@ -60,7 +66,10 @@ final class FormatCommand implements Runnable {
         }
         List<StoreUri> uris = store.parseUris();
         List<StoreUri> logBuckets = logUris == null ? List.of() : StoreUri.parseList(logUris);
-        checkArgument(BucketEditor.LOG_BUCKET_COUNTS.contains(logBuckets.size()), "--log-store must list 1 or 3 buckets, but lists %s", logBuckets.size());
+        checkArgument(
+                BucketEditor.LOG_BUCKET_COUNTS.contains(logBuckets.size()),
+                "--log-store must list 1 or 3 buckets, but lists %s",
+                logBuckets.size());
         Environment environment = SystemEnvironment.create();
         try (S3Stores stores = S3Stores.open(uris, environment, ByteBufAllocator.DEFAULT, "format")) {
             List<ObjectStore> buckets = stores.getRetryingBuckets();
@@ -78,7 +87,8 @@ final class FormatCommand implements Runnable {
                         () -> ClusterRecord.format(buckets, bucketNames, containerCount, environment.random()));
             }
             if (!logBuckets.isEmpty()) {
-                addLogBuckets(new BucketEditor(cluster, buckets, stores::openBucket, environment), logBuckets, environment);
+                addLogBuckets(
+                        new BucketEditor(cluster, buckets, stores::openBucket, environment), logBuckets, environment);
             }
             spec.commandLine()
                     .getOut()
@@ -93,6 +103,7 @@ final class FormatCommand implements Runnable {
             return;
         }
         safety.verifyNewBuckets(uris, environment);
-        editor.changeBuckets(BucketRecord.Role.LOG, uris.stream().map(StoreUri::toString).toList(), List.of());
+        editor.changeBuckets(
+                BucketRecord.Role.LOG, uris.stream().map(StoreUri::toString).toList(), List.of());
     }
 }

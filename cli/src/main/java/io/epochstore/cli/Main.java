@@ -1,6 +1,5 @@
 package io.epochstore.cli;
 
-import io.epochstore.cli.store.BucketCommands;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import io.epochstore.cli.client.ContainerCommands;
 import io.epochstore.cli.client.GcCommands;
 import io.epochstore.cli.client.SegmentCommands;
 import io.epochstore.cli.output.StandardOutput;
+import io.epochstore.cli.store.BucketCommands;
 import io.epochstore.cli.store.ExportCommand;
 import io.epochstore.cli.store.FsckCommand;
 import io.epochstore.cli.store.InspectCommand;

@@ -145,7 +145,7 @@ final class NodeCommand implements Callable<Integer> {
                 S3Stores stores = S3Stores.open(storeUris, environment, eventLoops, allocator, nodeId)) {
             ClusterRecord cluster = buckets.verifyBuckets(stores, environment);
             pretouched.join();
-Node node = Node.start(config, cluster, stores.getBuckets(), stores::openBucket, eventLoops, allocator);
+            Node node = Node.start(config, cluster, stores.getBuckets(), stores::openBucket, eventLoops, allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
             Thread.startVirtualThread(() -> warnUntilAdmitted(node));

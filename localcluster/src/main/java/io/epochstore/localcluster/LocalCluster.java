@@ -1,6 +1,5 @@
 package io.epochstore.localcluster;
 
-import java.util.stream.Collectors;
 import io.epochstore.runtime.network.LoopbackPorts;
 import io.grpc.InsecureChannelCredentials;
 import java.net.URI;
@@ -11,9 +10,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An object store, a ZooKeeper server and nodes, each a separate process on a loopback port. Thread-safe.
@@ -51,7 +50,9 @@ public final class LocalCluster implements AutoCloseable {
         switch (spec.store()) {
             case StoreSpec.Emulated emulated -> {
                 int chunkBucketCount = emulated.chunkBucketCount();
-                emulators = IntStream.range(0, chunkBucketCount + emulated.logBucketCount()).mapToObj(index -> launchEmulator(emulated, index)).toList();
+                emulators = IntStream.range(0, chunkBucketCount + emulated.logBucketCount())
+                        .mapToObj(index -> launchEmulator(emulated, index))
+                        .toList();
                 storeUri = formatEmulatorUris(0, chunkBucketCount);
                 logUri = formatEmulatorUris(chunkBucketCount, emulators.size());
             }
@@ -61,7 +62,8 @@ public final class LocalCluster implements AutoCloseable {
                 logUri = external.logUri();
             }
         }
-        List<String> format = new ArrayList<>(List.of("format", "--if-absent", "--store", storeUri, "--containers", Integer.toString(spec.containerCount())));
+        List<String> format = new ArrayList<>(List.of(
+                "format", "--if-absent", "--store", storeUri, "--containers", Integer.toString(spec.containerCount())));
         if (!logUri.isEmpty()) {
             format.addAll(List.of("--log-store", logUri));
         }
@@ -162,7 +164,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns the URLs of the emulators, by bucket index. */
     public List<URI> getEmulatorEndpoints() {
-        return emulators.stream().map(emulator -> toEndpoint(emulator.awaitReady())).toList();
+        return emulators.stream()
+                .map(emulator -> toEndpoint(emulator.awaitReady()))
+                .toList();
     }
 
     /** Returns the first emulator's URL, or empty if the store is external. */
@@ -206,7 +210,8 @@ public final class LocalCluster implements AutoCloseable {
 
     private String formatEmulatorUris(int firstIndex, int endIndex) {
         return IntStream.range(firstIndex, endIndex)
-                .mapToObj(index -> "s3://" + BUCKET + formatSuffix(index) + "?endpoint=" + getEmulatorEndpoints().get(index))
+                .mapToObj(index -> "s3://" + BUCKET + formatSuffix(index) + "?endpoint="
+                        + getEmulatorEndpoints().get(index))
                 .collect(Collectors.joining(","));
     }
 
@@ -215,14 +220,17 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private ChildProcess launchEmulator(StoreSpec.Emulated store, int index) {
-        long preallocatedMb = store.preallocatedMb() / (index < store.chunkBucketCount() ? store.chunkBucketCount() : STORED_PER_LOG_BYTE);
-        List<String> arguments =
-                new ArrayList<>(List.of("emulator", "--port", "0", "--profile", store.profile(), "--bucket", BUCKET + formatSuffix(index)));
+        long preallocatedMb = store.preallocatedMb()
+                / (index < store.chunkBucketCount() ? store.chunkBucketCount() : STORED_PER_LOG_BYTE);
+        List<String> arguments = new ArrayList<>(List.of(
+                "emulator", "--port", "0", "--profile", store.profile(), "--bucket", BUCKET + formatSuffix(index)));
         arguments.addAll(
                 store.durable()
                         ? List.of(
                                 "--data-directory",
-                                spec.directory().resolve("store" + formatSuffix(index)).toString())
+                                spec.directory()
+                                        .resolve("store" + formatSuffix(index))
+                                        .toString())
                         : List.of("--memory", "--preallocate-mb", Long.toString(preallocatedMb)));
         if (store.servesHistory()) {
             arguments.addAll(List.of("--history", getHistoryFile().toString()));
@@ -230,7 +238,12 @@ public final class LocalCluster implements AutoCloseable {
         spec.credentials()
                 .ifPresent(tls -> arguments.addAll(
                         List.of("--token-file", tls.getEmulatorTokenFile().toString())));
-        return launcher.launch("emulator" + formatSuffix(index), JvmKind.TOOL, List.of(), cores.getSharedCores(), addListenerArguments(arguments));
+        return launcher.launch(
+                "emulator" + formatSuffix(index),
+                JvmKind.TOOL,
+                List.of(),
+                cores.getSharedCores(),
+                addListenerArguments(arguments));
     }
 
     private List<String> addListenerArguments(List<String> arguments) {

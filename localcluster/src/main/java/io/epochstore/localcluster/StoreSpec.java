@@ -10,7 +10,14 @@ public sealed interface StoreSpec {
      * @param preallocatedMb the memory that the in-memory chunk buckets together touch before they serve
      * @param servesHistory whether an in-memory emulator serves {@link LocalCluster#getHistoryFile}, which needs the test tools
      */
-    record Emulated(String profile, boolean durable, long preallocatedMb, boolean servesHistory, int chunkBucketCount, int logBucketCount) implements StoreSpec {
+    record Emulated(
+            String profile,
+            boolean durable,
+            long preallocatedMb,
+            boolean servesHistory,
+            int chunkBucketCount,
+            int logBucketCount)
+            implements StoreSpec {
         public Emulated(String profile, boolean durable) {
             this(profile, durable, 0, false, 1, 0);
         }

@@ -43,7 +43,8 @@ public final class Node implements AutoCloseable {
     private Node(
             NodeConfig config,
             ClusterRecord cluster,
-            List<ObjectStore> buckets, BucketConnector bucketConnector,
+            List<ObjectStore> buckets,
+            BucketConnector bucketConnector,
             EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
         String clusterId = cluster.clusterId().toString();
@@ -64,7 +65,9 @@ public final class Node implements AutoCloseable {
                 eventLoops::executeAfterCurrentTask,
                 allocator,
                 registry,
-buckets, bucketConnector,                new CuratorSession(config.zookeeper(), config.zookeeperSecurity()),
+                buckets,
+                bucketConnector,
+                new CuratorSession(config.zookeeper(), config.zookeeperSecurity()),
                 new NettyPeerChannelFactory(eventLoops, config.bindAddress().getAddress(), config.security()));
         this.assembly = new NodeAssembly(
                 self, httpListener.getUrl(self.getClientAddress()), cluster, config.containerConfig(), platform);
@@ -82,7 +85,8 @@ buckets, bucketConnector,                new CuratorSession(config.zookeeper(), 
     public static Node start(
             NodeConfig config,
             ClusterRecord cluster,
-            List<ObjectStore> buckets, BucketConnector bucketConnector,
+            List<ObjectStore> buckets,
+            BucketConnector bucketConnector,
             EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
         var node = new Node(config, cluster, buckets, bucketConnector, eventLoops, allocator);

@@ -71,7 +71,8 @@ public final class NodeAssembly {
         Scheduler scheduler = environment.scheduler();
         ByteBufAllocator allocator = platform.allocator();
         MeterRegistry registry = platform.registry();
-        this.storeMonitor = new StoreMonitor(cluster, platform.buckets(), platform.bucketConnector(), environment, registry);
+        this.storeMonitor =
+                new StoreMonitor(cluster, platform.buckets(), platform.bucketConnector(), environment, registry);
         var containers = new ContainerRuntime(
                 environment, storeMonitor.getBuckets(), allocator, cluster, self.getNodeId(), config);
         var coordinator = new Coordinator(platform.zooKeeper(), environment, clusterId, cluster.containerCount(), self);

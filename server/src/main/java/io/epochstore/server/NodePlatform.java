@@ -23,6 +23,7 @@ public record NodePlatform(
         Executor flushExecutor,
         ByteBufAllocator allocator,
         MeterRegistry registry,
-        List<ObjectStore> buckets, BucketConnector bucketConnector,
+        List<ObjectStore> buckets,
+        BucketConnector bucketConnector,
         ZooKeeperSession zooKeeper,
         PeerChannelFactory peerChannels) {}

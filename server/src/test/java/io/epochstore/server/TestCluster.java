@@ -1,11 +1,11 @@
 package io.epochstore.server;
 
-import io.epochstore.core.bucket.BucketConnector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.core.bucket.BucketConnector;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ByteRange;
@@ -162,7 +162,8 @@ final class TestCluster implements AutoCloseable {
                 Node.start(
                         config,
                         clusterRecord,
-                        List.of(bucket), BucketConnector.NONE,
+                        List.of(bucket),
+                        BucketConnector.NONE,
                         new EventLoopPool("event-loop", eventLoopCount),
                         allocator));
     }

@@ -1,7 +1,7 @@
 package io.epochstore.cli.client;
 
-import static io.epochstore.cli.client.TextTable.formatMegabytes;
-import static io.epochstore.cli.client.TextTable.formatTable;
+import static io.epochstore.cli.output.TextTable.formatMegabytes;
+import static io.epochstore.cli.output.TextTable.formatTable;
 
 import io.epochstore.client.ClusterStatus;
 import io.epochstore.protocol.v1.ContainerReport;

@@ -1,9 +1,9 @@
 package io.epochstore.cli.client;
 
-import io.epochstore.cli.output.TextTable;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.cli.output.TextTable;
 import io.epochstore.client.ClusterStatus;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.protocol.v1.ContainerReport;

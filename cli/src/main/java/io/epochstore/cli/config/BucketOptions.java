@@ -1,17 +1,10 @@
 package io.epochstore.cli.config;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.epochstore.core.format.layout.ClusterRecord;
-import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.runtime.Environment;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -41,5 +34,4 @@ public final class BucketOptions {
     public @Nullable Duration getHedgeDelay() {
         return hedgeDelay;
     }
-
 }

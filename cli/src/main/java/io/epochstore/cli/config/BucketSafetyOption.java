@@ -1,18 +1,20 @@
 package io.epochstore.cli.config;
 
-import java.util.ArrayList;
-import io.netty.buffer.ByteBufAllocator;
-import java.util.concurrent.CompletableFuture;
-import io.epochstore.runtime.Environment;
-import java.util.List;
-import org.slf4j.LoggerFactory;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
+import io.epochstore.runtime.Environment;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import static com.google.common.base.Preconditions.checkArgument;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
+
 /** The checks of a bucket's server and settings, and the option that overrides them. */
 public final class BucketSafetyOption {
     @Option(
@@ -46,7 +48,8 @@ public final class BucketSafetyOption {
                 findings.isEmpty() || unsafeBucketAccepted,
                 "%s; correct the store, its settings or its permissions, or pass --accept-unsafe-bucket",
                 String.join("; ", findings));
-        findings.forEach(finding -> LoggerFactory.getLogger(BucketSafetyOption.class).warn("{}", finding));
+        findings.forEach(
+                finding -> LoggerFactory.getLogger(BucketSafetyOption.class).warn("{}", finding));
     }
 
     private List<String> inspectStore(S3Stores stores, String existingKey) {

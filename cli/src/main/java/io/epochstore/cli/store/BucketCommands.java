@@ -1,27 +1,26 @@
 package io.epochstore.cli.store;
 
-import java.util.function.BiFunction;
+import com.google.common.collect.ImmutableMap;
+import io.epochstore.cli.config.BucketSafetyOption;
+import io.epochstore.cli.config.StoreOption;
+import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.cli.output.TextTable;
 import io.epochstore.core.bucket.BucketEditor;
 import io.epochstore.core.format.layout.BucketRecord;
-import io.epochstore.cli.config.BucketSafetyOption;
-import io.netty.buffer.ByteBufAllocator;
-import io.epochstore.core.format.layout.ClusterRecord;
-import io.epochstore.runtime.Environment;
-import com.google.common.collect.ImmutableMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Locale;
-import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.core.format.layout.Rereader;
-import io.epochstore.cli.output.ResultPrinter;
-import io.epochstore.objectstore.s3.S3Stores;
-import io.epochstore.cli.config.StoreOption;
-import io.epochstore.objectstore.s3.StoreUri;
-import io.epochstore.runtime.SystemEnvironment;
-import io.epochstore.cli.output.TextTable;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
-import io.epochstore.core.format.layout.BucketRecord.State;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,9 +45,26 @@ public final class BucketCommands {
             @Mixin StoreOption store,
             @Mixin BucketSafetyOption safety,
             @Mixin ResultPrinter printer,
-            @Option(names = "--log", description = "Use them for the log, instead of chunks. A cluster has 0, 1 or 3 log buckets.") boolean log,
-            @Parameters(paramLabel = "URI", arity = "1..*", description = "s3://bucket[/prefix][?endpoint=URL&region=NAME], as every node reaches it.") List<String> uris) {
-        printBuckets(changeBuckets(store, safety, log ? Role.LOG : Role.CHUNK, StoreUri.parseList(String.join(",", uris)), List.of()), List.of(), store, printer);
+            @Option(
+                            names = "--log",
+                            description =
+                                    "Use them for the log, instead of chunks. A cluster has 0, 1 or 3 log buckets.")
+                    boolean log,
+            @Parameters(
+                            paramLabel = "URI",
+                            arity = "1..*",
+                            description = "s3://bucket[/prefix][?endpoint=URL&region=NAME], as every node reaches it.")
+                    List<String> uris) {
+        printBuckets(
+                changeBuckets(
+                        store,
+                        safety,
+                        log ? Role.LOG : Role.CHUNK,
+                        StoreUri.parseList(String.join(",", uris)),
+                        List.of()),
+                List.of(),
+                store,
+                printer);
     }
 
     @Command(name = "relocate", description = "In a copy of the store, record where the copy of an added bucket is.")
@@ -57,18 +73,32 @@ public final class BucketCommands {
             @Mixin ResultPrinter printer,
             @Parameters(paramLabel = "INDEX", description = "The added bucket.") int index,
             @Parameters(paramLabel = "URI", description = "Its new location.") String uri) {
-        printBuckets(editBuckets(store, (editor, _) -> editor.relocateBucket(index, StoreUri.parse(uri).toString())), List.of(), store, printer);
+        printBuckets(
+                editBuckets(
+                        store,
+                        (editor, _) ->
+                                editor.relocateBucket(index, StoreUri.parse(uri).toString())),
+                List.of(),
+                store,
+                printer);
     }
 
-    private static BucketRecord changeBuckets(StoreOption store, BucketSafetyOption safety, Role role, List<StoreUri> uris, List<Integer> retiringIndexes) {
+    private static BucketRecord changeBuckets(
+            StoreOption store,
+            BucketSafetyOption safety,
+            Role role,
+            List<StoreUri> uris,
+            List<Integer> retiringIndexes) {
         return editBuckets(store, (editor, environment) -> {
             safety.verifyNewBuckets(uris, environment);
-            return editor.changeBuckets(role, uris.stream().map(StoreUri::toString).toList(), retiringIndexes);
+            return editor.changeBuckets(
+                    role, uris.stream().map(StoreUri::toString).toList(), retiringIndexes);
         });
     }
 
     /** Opens only the format buckets, since an added one may be down or not yet relocated. */
-    private static BucketRecord editBuckets(StoreOption store, BiFunction<BucketEditor, Environment, BucketRecord> edit) {
+    private static BucketRecord editBuckets(
+            StoreOption store, BiFunction<BucketEditor, Environment, BucketRecord> edit) {
         Environment environment = SystemEnvironment.create();
         try (S3Stores stores = S3Stores.open(store.parseUris(), environment, ByteBufAllocator.DEFAULT, CLIENT_NAME)) {
             List<ObjectStore> buckets = stores.getRetryingBuckets();
@@ -77,16 +107,22 @@ public final class BucketCommands {
         }
     }
 
-    private static void printBuckets(BucketRecord buckets, List<Integer> unusable, StoreOption store, ResultPrinter printer) {
+    private static void printBuckets(
+            BucketRecord buckets, List<Integer> unusable, StoreOption store, ResultPrinter printer) {
         List<Row> rows = IntStream.range(0, buckets.getBucketCount())
                 .mapToObj(index -> new Row(
                         index,
                         buckets.getRole(index).name().toLowerCase(Locale.ROOT),
-                        buckets.getState(index).name().toLowerCase(Locale.ROOT) + (unusable.contains(index) ? ",unreachable" : ""),
-                        buckets.findAddedBucket(index).map(AddedBucket::uri).orElseGet(() -> store.parseUris().get(index).toString())))
+                        buckets.getState(index).name().toLowerCase(Locale.ROOT)
+                                + (unusable.contains(index) ? ",unreachable" : ""),
+                        buckets.findAddedBucket(index)
+                                .map(AddedBucket::uri)
+                                .orElseGet(() -> store.parseUris().get(index).toString())))
                 .toList();
         printer.printResult(
                 ImmutableMap.of("record", buckets.number(), "buckets", rows),
-                TextTable.formatTable("INDEX ROLE STATE URI", rows.stream().map(row -> List.of(row.index(), row.role(), row.state(), row.uri()))));
+                TextTable.formatTable(
+                        "INDEX ROLE STATE URI",
+                        rows.stream().map(row -> List.of(row.index(), row.role(), row.state(), row.uri()))));
     }
 }

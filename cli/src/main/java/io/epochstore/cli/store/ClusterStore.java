@@ -1,25 +1,24 @@
 package io.epochstore.cli.store;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstore.cli.config.StoreOption;
+import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.core.format.layout.BucketDirectory;
-import io.netty.buffer.ByteBufAllocator;
+import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
-import java.time.Duration;
-import io.epochstore.runtime.Environment;
-import java.util.List;
-import io.epochstore.core.bucket.MonitoredBuckets;
-import io.epochstore.objectstore.ObjectStore;
-import java.util.Optional;
 import io.epochstore.core.format.layout.Rereader;
-import io.epochstore.protocol.Routing;
-import io.epochstore.objectstore.s3.S3Stores;
-import io.epochstore.cli.config.StoreOption;
 import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.protocol.Routing;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
-import static com.google.common.base.Preconditions.checkState;
-import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
-import io.epochstore.core.format.layout.BucketRecord.Role;
-import io.epochstore.core.format.layout.BucketRecord.State;
+import io.netty.buffer.ByteBufAllocator;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * The open buckets of a formatted cluster.
@@ -27,7 +26,13 @@ import io.epochstore.core.format.layout.BucketRecord.State;
  * @param objects consists of all buckets, with bounded retries
  * @param unusableBuckets the added buckets that gave no answer, or not the right identity
  */
-record ClusterStore(S3Stores stores, ObjectStore objects, BucketDirectory buckets, List<Integer> unusableBuckets, ClusterRecord cluster, Environment environment)
+record ClusterStore(
+        S3Stores stores,
+        ObjectStore objects,
+        BucketDirectory buckets,
+        List<Integer> unusableBuckets,
+        ClusterRecord cluster,
+        Environment environment)
         implements AutoCloseable {
     private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(10);
 
@@ -39,7 +44,13 @@ record ClusterStore(S3Stores stores, ObjectStore objects, BucketDirectory bucket
             ClusterRecord cluster = ClusterRecord.load(stores.getRetryingBuckets(), Rereader.withBackoff(environment));
             var buckets = new MonitoredBuckets(cluster, stores.getBuckets(), stores::openBucket, environment);
             buckets.loadRecord();
-            return new ClusterStore(stores, buckets.getRetryingStore(), buckets, buckets.findUnusableBuckets(VERIFICATION_TIMEOUT), cluster, environment);
+            return new ClusterStore(
+                    stores,
+                    buckets.getRetryingStore(),
+                    buckets,
+                    buckets.findUnusableBuckets(VERIFICATION_TIMEOUT),
+                    cluster,
+                    environment);
         } catch (RuntimeException failure) {
             stores.close();
             throw failure;
@@ -49,7 +60,10 @@ record ClusterStore(S3Stores stores, ObjectStore objects, BucketDirectory bucket
     /** Throws if an active bucket is unusable, for a command that would take its objects for lost. */
     void requireActiveBuckets() {
         for (int index : unusableBuckets) {
-            checkState(buckets.getRecord().getState(index) != State.ACTIVE, "bucket %s is unreachable; restore it, or run 'epochstore bucket replace' if it is a lost log bucket", index);
+            checkState(
+                    buckets.getRecord().getState(index) != State.ACTIVE,
+                    "bucket %s is unreachable; restore it, or run 'epochstore bucket replace' if it is a lost log bucket",
+                    index);
         }
     }
 
@@ -58,11 +72,13 @@ record ClusterStore(S3Stores stores, ObjectStore objects, BucketDirectory bucket
     }
 
     ContainerStore openContainer(int containerId) {
-        return new ContainerStore(objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
+        return new ContainerStore(
+                objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
     }
 
     StoredSegment openSegment(String name) {
-        return new StoredSegment(openContainer(Routing.getContainerOfName(name, cluster.containerCount())), environment, name);
+        return new StoredSegment(
+                openContainer(Routing.getContainerOfName(name, cluster.containerCount())), environment, name);
     }
 
     @Override

@@ -1,11 +1,11 @@
 package io.epochstore.cli.store;
 
-import io.epochstore.core.format.layout.BucketRecords;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.core.format.layout.BucketRecords;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
@@ -56,11 +56,13 @@ public final class InspectCommand implements Runnable {
                                     source.objects(), source.cluster().clusterId())
                             .readRecord(key)
                             .orElseThrow(this::createNotFoundError));
-                case String key when key.matches(BucketRecords.KEY_PREFIX + "[1-9][0-9]{0,8}") ->
+                case String key
+                when key.matches(BucketRecords.KEY_PREFIX + "[1-9][0-9]{0,8}") ->
                     printContent(new BucketRecords(source.objects(), source.cluster())
                             .readRecord(Integer.parseInt(key.substring(BucketRecords.KEY_PREFIX.length())))
                             .orElseThrow(this::createNotFoundError));
-default -> inspectChunk(new ObjectDecoder(
+                default ->
+                    inspectChunk(new ObjectDecoder(
                             source.objects(),
                             source.cluster(),
                             source.environment().scheduler()));

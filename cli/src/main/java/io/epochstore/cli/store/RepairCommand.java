@@ -85,10 +85,11 @@ public final class RepairCommand implements Runnable {
         var options = new RepairOptions(sampling.toFsckOptions(), keys, dryRun, releaseQuarantine);
         try (ClusterStore target = ClusterStore.open(store, "repair")) {
             target.requireActiveBuckets();
-int containerCount = target.cluster().containerCount();
+            int containerCount = target.cluster().containerCount();
             List<Integer> selected = selectContainers(keys, containerCount);
             var repair = new Repair(
-                    target.objects(), target.buckets(),
+                    target.objects(),
+                    target.buckets(),
                     target.cluster(),
                     target.environment(),
                     options,

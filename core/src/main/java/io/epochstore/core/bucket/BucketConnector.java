@@ -1,6 +1,7 @@
 package io.epochstore.core.bucket;
 
 import io.epochstore.objectstore.ObjectStore;
+
 /** Opens the added buckets of a cluster. Thread-safe. */
 @FunctionalInterface
 public interface BucketConnector {

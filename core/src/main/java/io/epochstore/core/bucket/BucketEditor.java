@@ -1,29 +1,29 @@
 package io.epochstore.core.bucket;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import io.epochstore.objectstore.BucketLayout;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Ascii;
 import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
+import io.epochstore.core.format.layout.BucketRecord.Role;
+import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.BucketRecords;
-import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
-import io.epochstore.runtime.Environment;
-import java.util.List;
+import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
-import java.util.Optional;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import static com.google.common.base.Preconditions.checkArgument;
-import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
-import io.epochstore.core.format.layout.BucketRecord.Origin;
-import io.epochstore.core.format.layout.BucketRecord.Role;
-import io.epochstore.core.format.layout.BucketRecord.State;
-import com.google.common.base.Ascii;
+import java.util.function.BiConsumer;
 
 /**
  * Changes a cluster's buckets, each time by creating the next {@link BucketRecord}. Every change may be repeated, and may
@@ -39,7 +39,11 @@ public final class BucketEditor {
     private final Environment environment;
 
     /** Each of {@code formatBuckets} retries its requests. */
-    public BucketEditor(ClusterRecord cluster, List<? extends ObjectStore> formatBuckets, BucketConnector connector, Environment environment) {
+    public BucketEditor(
+            ClusterRecord cluster,
+            List<? extends ObjectStore> formatBuckets,
+            BucketConnector connector,
+            Environment environment) {
         this.records = new BucketRecords(BucketRouter.of(formatBuckets, environment.scheduler()), cluster);
         this.originCheck = new OriginCheck(formatBuckets.getFirst(), environment.scheduler());
         this.connector = connector;
@@ -56,18 +60,32 @@ public final class BucketEditor {
             originCheck.verifyRecord(base);
             for (int index : retiringIndexes) {
                 AddedBucket bucket = requireAddedBucket(base, index);
-                checkArgument(bucket.role() == Role.LOG, "bucket %s holds chunks, and only a log bucket can be retired", index);
+                checkArgument(
+                        bucket.role() == Role.LOG,
+                        "bucket %s holds chunks, and only a log bucket can be retired",
+                        index);
                 if (bucket.state() == State.ACTIVE) {
                     buckets.set(index - base.formatBucketCount(), bucket.withState(State.RETIRING));
                 }
             }
-            List<String> newUris = uris.stream().filter(uri -> isNew(uri, role, buckets)).toList();
-            int logCount = createSuccessor(base, buckets).listActive(Role.LOG).size() + (role == Role.LOG ? newUris.size() : 0);
-            checkArgument(LOG_BUCKET_COUNTS.contains(logCount), "a cluster has 0, 1 or 3 active log buckets, but this change would leave %s", logCount);
-            checkArgument(base.getBucketCount() + newUris.size() <= BucketLayout.MAX_BUCKETS, "a cluster has at most %s buckets", BucketLayout.MAX_BUCKETS);
+            List<String> newUris =
+                    uris.stream().filter(uri -> isNew(uri, role, buckets)).toList();
+            int logCount = createSuccessor(base, buckets).listActive(Role.LOG).size()
+                    + (role == Role.LOG ? newUris.size() : 0);
+            checkArgument(
+                    LOG_BUCKET_COUNTS.contains(logCount),
+                    "a cluster has 0, 1 or 3 active log buckets, but this change would leave %s",
+                    logCount);
+            checkArgument(
+                    base.getBucketCount() + newUris.size() <= BucketLayout.MAX_BUCKETS,
+                    "a cluster has at most %s buckets",
+                    BucketLayout.MAX_BUCKETS);
             for (String uri : newUris) {
                 UUID id = establishIdentity(uri);
-                checkArgument(buckets.stream().noneMatch(other -> other.id().equals(id)), "%s is a bucket of this cluster under another URI, or a copy of one", uri);
+                checkArgument(
+                        buckets.stream().noneMatch(other -> other.id().equals(id)),
+                        "%s is a bucket of this cluster under another URI, or a copy of one",
+                        uri);
                 buckets.add(new AddedBucket(id, role, State.ACTIVE, uri, originCheck.readOrigin()));
             }
         });
@@ -90,11 +108,21 @@ public final class BucketEditor {
         return updateRecord((base, buckets) -> {
             AddedBucket bucket = requireAddedBucket(base, index);
             if (originCheck.isOriginal(bucket.origin())) {
-                checkArgument(bucket.uri().equals(uri), "nodes may be using bucket %s at %s; it can move only with a copy of the whole store", index, bucket.uri());
+                checkArgument(
+                        bucket.uri().equals(uri),
+                        "nodes may be using bucket %s at %s; it can move only with a copy of the whole store",
+                        index,
+                        bucket.uri());
                 return;
             }
-            checkArgument(records.readIdentity(openBucket(uri)).equals(Optional.of(bucket.id())), "%s is neither bucket %s nor a copy of it", uri, index);
-            buckets.set(index - base.formatBucketCount(), new AddedBucket(bucket.id(), bucket.role(), bucket.state(), uri, originCheck.readOrigin()));
+            checkArgument(
+                    records.readIdentity(openBucket(uri)).equals(Optional.of(bucket.id())),
+                    "%s is neither bucket %s nor a copy of it",
+                    uri,
+                    index);
+            buckets.set(
+                    index - base.formatBucketCount(),
+                    new AddedBucket(bucket.id(), bucket.role(), bucket.state(), uri, originCheck.readOrigin()));
         });
     }
 
@@ -119,8 +147,14 @@ public final class BucketEditor {
     }
 
     private static AddedBucket requireAddedBucket(BucketRecord base, int index) {
-        checkArgument(index >= 0 && index < base.getBucketCount(), "there is no bucket %s; the indexes are 0 to %s", index, base.getBucketCount() - 1);
-        return base.findAddedBucket(index).orElseThrow(() -> new IllegalArgumentException("bucket " + index + " is a format bucket, which only the setting 'store' names"));
+        checkArgument(
+                index >= 0 && index < base.getBucketCount(),
+                "there is no bucket %s; the indexes are 0 to %s",
+                index,
+                base.getBucketCount() - 1);
+        return base.findAddedBucket(index)
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "bucket " + index + " is a format bucket, which only the setting 'store' names"));
     }
 
     /** A paused owner could commit to a retired bucket that was emptied, so its location is never accepted again. */
@@ -128,9 +162,14 @@ public final class BucketEditor {
         ObjectStore candidate = connector.openBucket(uri);
         for (AddedBucket other : buckets) {
             ObjectStore known = connector.openBucket(other.uri());
-            if (known.getName().equals(candidate.getName()) && known.getEndpoint().equals(candidate.getEndpoint())) {
+            if (known.getName().equals(candidate.getName())
+                    && known.getEndpoint().equals(candidate.getEndpoint())) {
                 checkArgument(other.state() == State.ACTIVE, "%s has been retired, and cannot be used again", uri);
-                checkArgument(other.role() == role, "%s is already a %s bucket", uri, Ascii.toLowerCase(other.role().name()));
+                checkArgument(
+                        other.role() == role,
+                        "%s is already a %s bucket",
+                        uri,
+                        Ascii.toLowerCase(other.role().name()));
                 return false;
             }
         }
@@ -142,10 +181,17 @@ public final class BucketEditor {
         ObjectStore bucket = openBucket(uri);
         var _ = records.readIdentity(bucket);
         for (ListPage.Entry object : bucket.list("", null).objects()) {
-            checkArgument(object.key().equals(ClusterRecord.KEY) || ProbeObjects.isProbeKey(object.key()), "%s is not empty", uri);
+            checkArgument(
+                    object.key().equals(ClusterRecord.KEY) || ProbeObjects.isProbeKey(object.key()),
+                    "%s is not empty",
+                    uri);
         }
-        records.createIdentity(bucket, new UUID(environment.random().nextLong(), environment.random().nextLong()));
-        return records.readIdentity(bucket).orElseThrow(() -> CorruptObjectException.forMissingObject(ClusterRecord.KEY, "it was just created in " + uri));
+        records.createIdentity(
+                bucket,
+                new UUID(environment.random().nextLong(), environment.random().nextLong()));
+        return records.readIdentity(bucket)
+                .orElseThrow(() ->
+                        CorruptObjectException.forMissingObject(ClusterRecord.KEY, "it was just created in " + uri));
     }
 
     private ObjectStore openBucket(String uri) {

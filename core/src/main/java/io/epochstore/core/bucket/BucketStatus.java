@@ -8,7 +8,8 @@ package io.epochstore.core.bucket;
  * @param ticksSinceReadAndCreate the length of the shortest recent interval in which both were answered
  * @param slow whether it takes much longer than the other buckets of its role
  */
-public record BucketStatus(long stalledTicks, long failingTicks, long ticksSinceReadOrCreate, long ticksSinceReadAndCreate, boolean slow) {
+public record BucketStatus(
+        long stalledTicks, long failingTicks, long ticksSinceReadOrCreate, long ticksSinceReadAndCreate, boolean slow) {
     /** A bucket that has stalled for this long is unreachable. */
     public static final int UNREACHABLE_TICKS = 11;
 

@@ -1,32 +1,32 @@
 package io.epochstore.core.bucket;
 
-import io.epochstore.objectstore.DeleteResult;
-import java.time.Duration;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.core.bucket.RequestTracker.Summary;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.ForwardingObjectStore;
+import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.netty.buffer.ByteBuf;
-import io.epochstore.objectstore.ByteRange;
-import io.epochstore.core.format.layout.ClusterRecord;
-import java.util.concurrent.CompletableFuture;
-import io.epochstore.objectstore.CreateResult;
-import io.epochstore.runtime.Environment;
-import io.epochstore.objectstore.ForwardingObjectStore;
-import io.epochstore.runtime.Futures;
-import com.google.common.primitives.Longs;
-import io.epochstore.objectstore.ObjectContent;
-import io.epochstore.objectstore.ObjectStore;
 import java.util.Optional;
-import io.epochstore.runtime.Scheduler;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import io.netty.buffer.Unpooled;
-import io.epochstore.core.bucket.RequestTracker.Summary;
 
 /**
  * One bucket, whose health follows from the requests that pass through. Probes stand in where those are lacking.
@@ -122,10 +122,12 @@ final class MonitoredBucket extends ForwardingObjectStore {
      */
     void startProbeIfDue(boolean required, int idleIntervalTicks) {
         ticksSinceProbe++;
-        if (ticksSinceProbe >= PROBE_INTERVAL_TICKS && (required || slow || getStalledTicks() >= PROBE_INTERVAL_TICKS)) {
+        if (ticksSinceProbe >= PROBE_INTERVAL_TICKS
+                && (required || slow || getStalledTicks() >= PROBE_INTERVAL_TICKS)) {
             ticksSinceProbe = 0;
             // The object is created with the bytes just read from it, so the probe changes nothing.
-            startProbe(() -> readBytes(ClusterRecord.KEY, ByteRange.all()).map(bytes -> create(ClusterRecord.KEY, Unpooled.wrappedBuffer(bytes))));
+            startProbe(() -> readBytes(ClusterRecord.KEY, ByteRange.all())
+                    .map(bytes -> create(ClusterRecord.KEY, Unpooled.wrappedBuffer(bytes))));
         } else if (reads.ticksSinceResponse() % idleIntervalTicks == 0) {
             startProbe(() -> exists(ClusterRecord.KEY));
         }
@@ -157,7 +159,8 @@ final class MonitoredBucket extends ForwardingObjectStore {
         Set<String> deleted = new HashSet<>(keys);
         CompletableFuture<?>[] unfinished;
         synchronized (createKeys) {
-            unfinished = Maps.filterValues(createKeys, deleted::contains).keySet().toArray(CompletableFuture<?>[]::new);
+            unfinished =
+                    Maps.filterValues(createKeys, deleted::contains).keySet().toArray(CompletableFuture<?>[]::new);
         }
         environment.scheduler().awaitCompletion(CompletableFuture.allOf(unfinished), MAX_DELETE_DELAY);
         return delegate.delete(keys);
@@ -170,7 +173,8 @@ final class MonitoredBucket extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
-        return trackAsync(readTracker, delegate.readAsync(key, range, scheduler), content -> countBytes(range, content));
+        return trackAsync(
+                readTracker, delegate.readAsync(key, range, scheduler), content -> countBytes(range, content));
     }
 
     /** Does not use the buffer, which the caller may already have released. */
@@ -192,10 +196,15 @@ final class MonitoredBucket extends ForwardingObjectStore {
         }
     }
 
-    private <T> CompletableFuture<T> trackAsync(RequestTracker tracker, CompletableFuture<T> request, ToLongFunction<T> sizeBytes) {
+    private <T> CompletableFuture<T> trackAsync(
+            RequestTracker tracker, CompletableFuture<T> request, ToLongFunction<T> sizeBytes) {
         long startNanos = environment.clock().nanoTime();
         tracker.recordStart();
-        Futures.addCallback(request, response -> tracker.recordResponse(environment.clock().nanoTime() - startNanos, sizeBytes.applyAsLong(response)), tracker::recordFailure);
+        Futures.addCallback(
+                request,
+                response -> tracker.recordResponse(
+                        environment.clock().nanoTime() - startNanos, sizeBytes.applyAsLong(response)),
+                tracker::recordFailure);
         return request;
     }
 

@@ -1,37 +1,36 @@
 package io.epochstore.core.bucket;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.core.bucket.MonitoredBucket.Latency;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
+import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecords;
-import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.core.format.layout.ClusterRecord;
-import java.util.concurrent.CompletableFuture;
 import io.epochstore.core.format.layout.CorruptObjectException;
-import java.time.Duration;
-import io.epochstore.runtime.Environment;
-import io.epochstore.runtime.Futures;
 import io.epochstore.core.format.layout.IncompatibleStoreException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
+import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Predicate;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.RetryingObjectStore;
-import java.util.function.ToLongFunction;
-import static java.util.Objects.requireNonNull;
-import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
-import io.epochstore.core.format.layout.BucketRecord.Origin;
-import io.epochstore.core.format.layout.BucketRecord.Role;
-import io.epochstore.core.format.layout.BucketRecord.State;
-import io.epochstore.core.bucket.MonitoredBucket.Latency;
-import org.slf4j.event.Level;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * The buckets of a cluster, as one process measures them. Thread-safe, except that {@link #onTick} is confined to one thread.
@@ -66,7 +65,11 @@ public final class MonitoredBuckets implements BucketDirectory {
     }
 
     /** Creates a directory that knows only {@code formatBuckets}, each of which makes a single attempt for a call. */
-    public MonitoredBuckets(ClusterRecord cluster, List<? extends ObjectStore> formatBuckets, BucketConnector connector, Environment environment) {
+    public MonitoredBuckets(
+            ClusterRecord cluster,
+            List<? extends ObjectStore> formatBuckets,
+            BucketConnector connector,
+            Environment environment) {
         this.cluster = cluster;
         this.connector = connector;
         this.environment = environment;
@@ -133,7 +136,9 @@ public final class MonitoredBuckets implements BucketDirectory {
     @Override
     public List<Integer> getListedBuckets() {
         BucketRecord current = record;
-        return current.listInUse().stream().filter(index -> current.getRole(index) == Role.CHUNK || isReachable(index)).toList();
+        return current.listInUse().stream()
+                .filter(index -> current.getRole(index) == Role.CHUNK || isReachable(index))
+                .toList();
     }
 
     /** Takes the less loaded of two random buckets, so that processes which see the same loads do not all choose one. */
@@ -147,7 +152,10 @@ public final class MonitoredBuckets implements BucketDirectory {
         if (candidates.size() > 1) {
             int first = candidates.get(environment.random().nextInt(candidates.size()));
             int second = candidates.get(environment.random().nextInt(candidates.size()));
-            chosen = getEntry(second).monitor().getInFlightCount() < getEntry(first).monitor().getInFlightCount() ? second : first;
+            chosen = getEntry(second).monitor().getInFlightCount()
+                            < getEntry(first).monitor().getInFlightCount()
+                    ? second
+                    : first;
         }
         return chosen == 0 && current.formatBucketCount() == 1 ? HASHED : chosen;
     }
@@ -177,23 +185,34 @@ public final class MonitoredBuckets implements BucketDirectory {
         BucketRecord current = record;
         List<Integer> inUse = current.listInUse();
         for (Role role : Role.values()) {
-            List<Integer> peers = inUse.stream().filter(index -> current.getRole(index) == role).toList();
+            List<Integer> peers = inUse.stream()
+                    .filter(index -> current.getRole(index) == role)
+                    .toList();
             boolean suspectsBucket = !peers.isEmpty() && updateStatuses(peers);
             for (int index : peers) {
                 Entry entry = getEntry(index);
-                entry.monitor().startProbeIfDue(probeAll || suspectsBucket || !entry.isVerified(), IDLE_PROBE_TICKS * inUse.size());
+                entry.monitor()
+                        .startProbeIfDue(
+                                probeAll || suspectsBucket || !entry.isVerified(), IDLE_PROBE_TICKS * inUse.size());
             }
         }
         if (++tickCount % RECORD_POLL_TICKS == 0 && recordPoll.isDone()) {
             recordPoll = environment.scheduler().forkAction("poll-bucket-record", this::readLaterRecords);
-            Futures.addCallback(recordPoll, _ -> {}, failure -> LOG.atLevel(failure instanceof ObjectStoreException ? Level.DEBUG : Level.WARN).log("Cannot use the next bucket record: {}", failure.getMessage()));
+            Futures.addCallback(
+                    recordPoll,
+                    _ -> {},
+                    failure -> LOG.atLevel(failure instanceof ObjectStoreException ? Level.DEBUG : Level.WARN)
+                            .log("Cannot use the next bucket record: {}", failure.getMessage()));
         }
     }
 
     /** Compares each of {@code peers} to their lower quartile, and returns whether one is about to count as slow. */
     private boolean updateStatuses(List<Integer> peers) {
-        List<Latency> latencies = peers.stream().map(index -> getEntry(index).monitor().sampleLatency()).toList();
-        var quartile = new Latency(findLowerQuartile(latencies, Latency::readMillis), findLowerQuartile(latencies, Latency::createMillis));
+        List<Latency> latencies = peers.stream()
+                .map(index -> getEntry(index).monitor().sampleLatency())
+                .toList();
+        var quartile = new Latency(
+                findLowerQuartile(latencies, Latency::readMillis), findLowerQuartile(latencies, Latency::createMillis));
         boolean suspectsBucket = false;
         for (int index : peers) {
             Entry entry = getEntry(index);
@@ -240,7 +259,9 @@ public final class MonitoredBuckets implements BucketDirectory {
 
     private void readLaterRecords() {
         var records = new BucketRecords(store, cluster);
-        for (Optional<BucketRecord> next = records.readRecord(record.number() + 1); next.isPresent(); next = records.readRecord(record.number() + 1)) {
+        for (Optional<BucketRecord> next = records.readRecord(record.number() + 1);
+                next.isPresent();
+                next = records.readRecord(record.number() + 1)) {
             installRecord(next.get());
         }
     }
@@ -265,14 +286,19 @@ public final class MonitoredBuckets implements BucketDirectory {
             if (index >= record.getBucketCount()) {
                 readLaterRecords();
             }
-            AddedBucket expected = record.findAddedBucket(index).orElseThrow(() -> new IncompatibleStoreException("no bucket record lists it"));
+            AddedBucket expected = record.findAddedBucket(index)
+                    .orElseThrow(() -> new IncompatibleStoreException("no bucket record lists it"));
             ObjectStore bucket = connector.openBucket(expected.uri());
             if (!new BucketRecords(store, cluster).readIdentity(bucket).equals(Optional.of(expected.id()))) {
-                throw new IncompatibleStoreException(expected.uri() + " lacks the identity that it got when it was added");
+                throw new IncompatibleStoreException(
+                        expected.uri() + " lacks the identity that it got when it was added");
             }
             return bucket;
         } catch (IncompatibleStoreException | CorruptObjectException | IllegalArgumentException failure) {
-            throw new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, "cannot use bucket " + index + ": " + failure.getMessage(), failure);
+            throw new ObjectStoreException(
+                    ObjectStoreException.Kind.TRANSIENT,
+                    "cannot use bucket " + index + ": " + failure.getMessage(),
+                    failure);
         }
     }
 

@@ -1,21 +1,19 @@
 package io.epochstore.core.bucket;
 
-import java.util.ArrayList;
 import io.epochstore.core.format.layout.BucketRecord;
-import io.epochstore.objectstore.ByteRange;
-import io.epochstore.core.format.layout.ClusterRecord;
-import java.util.Collections;
-import java.time.Duration;
-import java.util.HashSet;
-import io.epochstore.core.format.layout.IncompatibleStoreException;
-import java.util.List;
-import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.runtime.Scheduler;
-import java.util.Set;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Origin;
-import io.epochstore.core.format.layout.BucketRecord.Role;
-import io.epochstore.core.format.layout.BucketRecord.State;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.IncompatibleStoreException;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Keeps a cluster that runs on a copy of the format buckets from the added buckets of the original, whose URIs the copied
@@ -41,8 +39,10 @@ record OriginCheck(ObjectStore firstBucket, Scheduler scheduler) {
         for (int index : buckets.listInUse()) {
             AddedBucket bucket = buckets.findAddedBucket(index).orElse(null);
             if (bucket != null && verified.add(bucket.origin()) && !isOriginal(bucket.origin())) {
-                throw new IncompatibleStoreException(("the store is a copy, but its bucket %d is still that of the original, %s."
-                        + " Copy that bucket too, and run 'epochstore bucket relocate'").formatted(index, bucket.uri()));
+                throw new IncompatibleStoreException(
+                        ("the store is a copy, but its bucket %d is still that of the original, %s."
+                                        + " Copy that bucket too, and run 'epochstore bucket relocate'")
+                                .formatted(index, bucket.uri()));
             }
         }
     }

@@ -1,8 +1,9 @@
 package io.epochstore.core.bucket;
 
-import java.util.Arrays;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.objectstore.ObjectStoreException;
+import java.util.Arrays;
+
 /** The responses of one bucket to one kind of request. Durations are in ticks, which a paused process does not count. Thread-safe. */
 final class RequestTracker {
     /** Odd, and small enough that a few probes replace the majority. */
@@ -71,7 +72,8 @@ final class RequestTracker {
         stalledTicks = inFlightCount > 0 || failing ? stalledTicks + 1 : 0;
         int[] sorted = samplesMillis.clone();
         Arrays.sort(sorted);
-        return new Summary(stalledTicks, ticksSinceResponse, failing, sorted[SAMPLE_COUNT / 2], samplesMillis[latestIndex]);
+        return new Summary(
+                stalledTicks, ticksSinceResponse, failing, sorted[SAMPLE_COUNT / 2], samplesMillis[latestIndex]);
     }
 
     @GuardedBy("this")

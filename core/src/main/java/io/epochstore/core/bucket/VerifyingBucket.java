@@ -1,20 +1,21 @@
 package io.epochstore.core.bucket;
 
-import io.netty.buffer.ByteBuf;
 import io.epochstore.objectstore.ByteRange;
-import java.util.concurrent.CompletableFuture;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
-import java.util.List;
 import io.epochstore.objectstore.ListPage;
-import org.jspecify.annotations.Nullable;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import io.epochstore.runtime.Scheduler;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An added bucket, which gets no request before its identity is verified. An empty or foreign bucket in its place would
  * report committed slots as absent, and accept seals for them. Thread-safe.
@@ -54,7 +55,9 @@ final class VerifyingBucket implements ObjectStore {
     @Override
     public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
         ObjectStore bucket = verified;
-        return bucket == null || retired ? ObjectStore.super.createAsync(key, content, scheduler) : bucket.createAsync(key, content, scheduler);
+        return bucket == null || retired
+                ? ObjectStore.super.createAsync(key, content, scheduler)
+                : bucket.createAsync(key, content, scheduler);
     }
 
     @Override
@@ -65,7 +68,9 @@ final class VerifyingBucket implements ObjectStore {
     @Override
     public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
         ObjectStore bucket = verified;
-        return bucket == null || retired ? ObjectStore.super.readAsync(key, range, scheduler) : bucket.readAsync(key, range, scheduler);
+        return bucket == null || retired
+                ? ObjectStore.super.readAsync(key, range, scheduler)
+                : bucket.readAsync(key, range, scheduler);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.epochstore.objectstore.s3;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.objectstore.BucketRouter;
@@ -17,6 +15,8 @@ import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 
@@ -51,17 +51,17 @@ public final class S3Stores implements AutoCloseable {
         this.environment = environment;
         this.closeAction = closeAction;
         clientFactory = uri -> {
-                    BucketEndpoint endpoint = BucketEndpoint.resolve(uri);
-                    return new BucketClient(
-                            uri,
-                            endpoint,
-                            Origins.isLoopback(endpoint.url()) ? new LoopbackCredentials() : credentials,
-                            new HttpTransport(endpoint.url(), STALL_TIMEOUT, environment, eventLoops, allocator),
-                            environment.clock(),
-                            clientName);
-                };
- clients = uris.stream().map(clientFactory).toList();
- buckets = clients.stream().<ObjectStore>map(S3ObjectStore::new).toList();
+            BucketEndpoint endpoint = BucketEndpoint.resolve(uri);
+            return new BucketClient(
+                    uri,
+                    endpoint,
+                    Origins.isLoopback(endpoint.url()) ? new LoopbackCredentials() : credentials,
+                    new HttpTransport(endpoint.url(), STALL_TIMEOUT, environment, eventLoops, allocator),
+                    environment.clock(),
+                    clientName);
+        };
+        clients = uris.stream().map(clientFactory).toList();
+        buckets = clients.stream().<ObjectStore>map(S3ObjectStore::new).toList();
         store = BucketRouter.of(buckets, environment.scheduler());
     }
 
@@ -146,7 +146,7 @@ public final class S3Stores implements AutoCloseable {
     @Override
     public void close() {
         clients.forEach(BucketClient::close);
-addedClients.values().forEach(BucketClient::close);
+        addedClients.values().forEach(BucketClient::close);
         closeAction.run();
         credentials.close();
     }

@@ -1,20 +1,21 @@
 package io.epochstore.server.storehealth;
 
-import io.netty.buffer.ByteBuf;
 import io.epochstore.objectstore.ByteRange;
-import java.util.concurrent.CompletableFuture;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
-import java.util.List;
 import io.epochstore.objectstore.ListPage;
-import io.micrometer.core.instrument.MeterRegistry;
-import org.jspecify.annotations.Nullable;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
-import java.util.Optional;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.metrics.StoreRequestMetrics;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** Records the requests to one bucket in the node's metrics. Thread-safe. */
 final class MeteredBucket extends ForwardingObjectStore {
     private final StoreRequestMetrics createMetrics;

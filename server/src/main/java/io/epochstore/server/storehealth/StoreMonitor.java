@@ -1,22 +1,19 @@
 package io.epochstore.server.storehealth;
 
 import io.epochstore.core.bucket.BucketConnector;
-import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.bucket.BucketStatus;
-import io.epochstore.core.format.layout.ClusterRecord;
-import java.util.Comparator;
-import io.epochstore.runtime.Environment;
-import io.micrometer.core.instrument.Gauge;
-import java.util.List;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.epochstore.core.bucket.MonitoredBuckets;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.BucketRecord.Role;
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.runtime.Environment;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
-import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
-import io.epochstore.core.format.layout.BucketRecord.Origin;
-import io.epochstore.core.format.layout.BucketRecord.Role;
-import io.epochstore.core.format.layout.BucketRecord.State;
 
 /**
  * Derives this node's {@link StoreHealth} from the statuses of the buckets that it needs: every chunk bucket, and a majority
@@ -47,9 +44,20 @@ public final class StoreMonitor {
     private int gaugeCount;
 
     /** Creates a monitor of {@code formatBuckets}, which make a single attempt for each call, and of the added buckets. */
-    public StoreMonitor(ClusterRecord cluster, List<ObjectStore> formatBuckets, BucketConnector connector, Environment environment, MeterRegistry registry) {
+    public StoreMonitor(
+            ClusterRecord cluster,
+            List<ObjectStore> formatBuckets,
+            BucketConnector connector,
+            Environment environment,
+            MeterRegistry registry) {
         this.registry = registry;
-        this.buckets = new MonitoredBuckets(cluster, formatBuckets.stream().map(bucket -> new MeteredBucket(bucket, registry)).toList(), uri -> new MeteredBucket(connector.openBucket(uri), registry), environment);
+        this.buckets = new MonitoredBuckets(
+                cluster,
+                formatBuckets.stream()
+                        .map(bucket -> new MeteredBucket(bucket, registry))
+                        .toList(),
+                uri -> new MeteredBucket(connector.openBucket(uri), registry),
+                environment);
     }
 
     public MonitoredBuckets getBuckets() {
@@ -74,14 +82,18 @@ public final class StoreMonitor {
         buckets.onTick(verify);
         registerGauges();
         List<BucketStatus> needed = listNeededBuckets();
-        long stalledTicks = needed.stream().mapToLong(BucketStatus::stalledTicks).max().orElseThrow();
-        remainingRecoveryTicks = stalledTicks >= SUSPECT_TICKS ? RECOVERY_TICKS : Math.max(0, remainingRecoveryTicks - 1);
+        long stalledTicks =
+                needed.stream().mapToLong(BucketStatus::stalledTicks).max().orElseThrow();
+        remainingRecoveryTicks =
+                stalledTicks >= SUSPECT_TICKS ? RECOVERY_TICKS : Math.max(0, remainingRecoveryTicks - 1);
         if (stalledTicks >= PARTIAL_STALL_TICKS || (stalledTicks >= UNREACHABLE_TICKS && !isProgressing(needed))) {
             health = StoreHealth.UNREACHABLE;
         } else if (remainingRecoveryTicks > 0) {
             health = StoreHealth.SUSPECT;
         } else {
-            health = verify && needed.stream().allMatch(StoreMonitor::isVerified) ? StoreHealth.VERIFIED : StoreHealth.REACHABLE;
+            health = verify && needed.stream().allMatch(StoreMonitor::isVerified)
+                    ? StoreHealth.VERIFIED
+                    : StoreHealth.REACHABLE;
         }
     }
 
@@ -90,9 +102,11 @@ public final class StoreMonitor {
         List<Integer> logBuckets = record.listActive(Role.LOG);
         Stream<BucketStatus> logMajority = logBuckets.stream()
                 .map(buckets::getStatus)
-                .sorted(Comparator.comparing((BucketStatus status) -> !isVerified(status)).thenComparingLong(BucketStatus::stalledTicks))
+                .sorted(Comparator.comparing((BucketStatus status) -> !isVerified(status))
+                        .thenComparingLong(BucketStatus::stalledTicks))
                 .limit(logBuckets.size() / 2 + 1);
-        return Stream.concat(record.listActive(Role.CHUNK).stream().map(buckets::getStatus), logMajority).toList();
+        return Stream.concat(record.listActive(Role.CHUNK).stream().map(buckets::getStatus), logMajority)
+                .toList();
     }
 
     /** A slow bucket answers a busy node all the time, while the few requests of an idle node all wait. */
@@ -109,7 +123,12 @@ public final class StoreMonitor {
     private void registerGauges() {
         while (gaugeCount < buckets.getRecord().getBucketCount()) {
             int index = gaugeCount++;
-            Gauge.builder("epochstore.bucket.unhealthy", () -> buckets.isHealthy(index) || buckets.getRecord().isRetired(index) ? 0 : 1)
+            Gauge.builder(
+                            "epochstore.bucket.unhealthy",
+                            () -> buckets.isHealthy(index)
+                                            || buckets.getRecord().isRetired(index)
+                                    ? 0
+                                    : 1)
                     .description("1 if the bucket is unreachable, unverified, or much slower than the others")
                     .tag("bucket", Integer.toString(index))
                     .register(registry);

@@ -1,8 +1,8 @@
 package io.epochstore.server.simulation;
 
-import io.epochstore.core.bucket.BucketConnector;
 import static java.util.Objects.requireNonNull;
 
+import io.epochstore.core.bucket.BucketConnector;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -71,7 +71,8 @@ final class SimulatedNode {
                 allocator,
                 new CompositeMeterRegistry(new MeterClock(environment.clock())),
                 List.of(store.connect(endpoint.host(), environment, allocator)),
-                BucketConnector.NONE, new SimulatedZooKeeperSession(cluster.getNetwork(), zooKeeper, endpoint),
+                BucketConnector.NONE,
+                new SimulatedZooKeeperSession(cluster.getNetwork(), zooKeeper, endpoint),
                 new PeerChannels());
         ClusterRecord record = cluster.getRecord();
         this.assembly = new NodeAssembly(member, "", record, ContainerConfig.DEFAULT, platform);

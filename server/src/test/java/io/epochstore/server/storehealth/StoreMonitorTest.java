@@ -1,11 +1,10 @@
 package io.epochstore.server.storehealth;
 
-import io.epochstore.core.bucket.BucketConnector;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.epochstore.core.bucket.BucketConnector;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ObjectStore;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -101,7 +101,13 @@ class StoreMonitorTest {
                 return method.invoke(faultyBucket, arguments);
             });
             scenario.accept(
-                    new StoreMonitor(new ClusterRecord(new UUID(1, 2), 1, List.of("healthy", "faulty")), List.of(healthyBucket, faulty), BucketConnector.NONE, environment, new SimpleMeterRegistry()), scheduler);
+                    new StoreMonitor(
+                            new ClusterRecord(new UUID(1, 2), 1, List.of("healthy", "faulty")),
+                            List.of(healthyBucket, faulty),
+                            BucketConnector.NONE,
+                            environment,
+                            new SimpleMeterRegistry()),
+                    scheduler);
         });
     }
 

@@ -39,8 +39,8 @@ final class ProgressPrinter implements BenchmarkListener {
 
     @Override
     public void onSettlingProgress(String description) {
- printLine("  settling: %s", description);
-}
+        printLine("  settling: %s", description);
+    }
 
     @Override
     public void onFault(String description) {

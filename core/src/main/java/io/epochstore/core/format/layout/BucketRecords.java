@@ -1,15 +1,15 @@
 package io.epochstore.core.format.layout;
 
-import io.epochstore.objectstore.ByteRange;
-import java.util.List;
-import io.epochstore.objectstore.ObjectStore;
-import java.util.Optional;
-import java.util.UUID;
-import io.netty.buffer.Unpooled;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Origin;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecord.State;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectStore;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 
 /** The stored sequence of {@link BucketRecord}s, and the identity objects of added buckets. Thread-safe; every call blocks. */
 public final class BucketRecords {
@@ -40,7 +40,9 @@ public final class BucketRecords {
 
     /** Like {@link #readRecord}, but throws {@link CorruptObjectException} if the record is absent. */
     public BucketRecord requireRecord(int number) {
-        return readRecord(number).orElseThrow(() -> CorruptObjectException.forMissingObject(records.formatKey(number), "bucket records are permanent"));
+        return readRecord(number)
+                .orElseThrow(() -> CorruptObjectException.forMissingObject(
+                        records.formatKey(number), "bucket records are permanent"));
     }
 
     /** Reads and verifies a record, or returns empty if it is absent. */
@@ -58,14 +60,18 @@ public final class BucketRecords {
 
     /** Stores {@code proposal}, and returns false if another record has its number. */
     public boolean tryCreate(BucketRecord proposal) {
-        records.createIfAbsent(proposal.number(), new BinaryWriter().writeList(proposal.addedBuckets(), BucketRecords::writeBucket));
+        records.createIfAbsent(
+                proposal.number(), new BinaryWriter().writeList(proposal.addedBuckets(), BucketRecords::writeBucket));
         return requireRecord(proposal.number()).equals(proposal);
     }
 
     /** Gives {@code bucket} the identity {@code id}, unless it has one. It takes the cluster record's key, so {@code format} refuses the bucket. */
     public void createIdentity(ObjectStore bucket, UUID id) {
         byte[] body = new BinaryWriter().writeUuid(id).toByteArray();
-        bucket.create(ClusterRecord.KEY, Unpooled.wrappedBuffer(Envelope.encode(ObjectKind.BUCKET_IDENTITY, cluster.clusterId(), ClusterRecord.KEY, body)));
+        bucket.create(
+                ClusterRecord.KEY,
+                Unpooled.wrappedBuffer(
+                        Envelope.encode(ObjectKind.BUCKET_IDENTITY, cluster.clusterId(), ClusterRecord.KEY, body)));
     }
 
     /**
@@ -76,8 +82,10 @@ public final class BucketRecords {
     public Optional<UUID> readIdentity(ObjectStore bucket) {
         return bucket.readBytes(ClusterRecord.KEY, ByteRange.all()).map(bytes -> {
             Envelope envelope = Envelope.parse(ClusterRecord.KEY, bytes);
-            if (envelope.kind() != ObjectKind.BUCKET_IDENTITY || !envelope.clusterId().equals(cluster.clusterId())) {
-                throw new IncompatibleStoreException("bucket %s already belongs to cluster %s".formatted(bucket.getName(), envelope.clusterId()));
+            if (envelope.kind() != ObjectKind.BUCKET_IDENTITY
+                    || !envelope.clusterId().equals(cluster.clusterId())) {
+                throw new IncompatibleStoreException(
+                        "bucket %s already belongs to cluster %s".formatted(bucket.getName(), envelope.clusterId()));
             }
             UUID id = envelope.body().readUuid();
             var _ = TaggedFields.readFrom(envelope.body());
@@ -95,7 +103,12 @@ public final class BucketRecords {
     }
 
     private static AddedBucket readBucket(BinaryReader reader) {
-        return new AddedBucket(reader.readUuid(), readCode(reader, ROLES, "bucket role"), readCode(reader, STATES, "bucket state"), reader.readString(), new Origin(reader.readString(), reader.readList(BinaryReader::readLong)));
+        return new AddedBucket(
+                reader.readUuid(),
+                readCode(reader, ROLES, "bucket role"),
+                readCode(reader, STATES, "bucket state"),
+                reader.readString(),
+                new Origin(reader.readString(), reader.readList(BinaryReader::readLong)));
     }
 
     private static <T> T readCode(BinaryReader reader, List<T> values, String description) {

@@ -166,7 +166,8 @@ final class ClusterBuckets {
     private static Copy decodeCopy(String key, byte[] bytes) {
         Envelope envelope = Envelope.parse(key, bytes);
         if (envelope.kind() == ObjectKind.BUCKET_IDENTITY) {
-            throw new IncompatibleStoreException("the store lists a bucket that was added to cluster " + envelope.clusterId() + "; list only the buckets of the option --store of 'epochstore format'");
+            throw new IncompatibleStoreException("the store lists a bucket that was added to cluster "
+                    + envelope.clusterId() + "; list only the buckets of the option --store of 'epochstore format'");
         }
         BinaryReader body = envelope.body();
         body.check(envelope.kind() == ObjectKind.CLUSTER, "expected kind CLUSTER, found %s", envelope.kind());

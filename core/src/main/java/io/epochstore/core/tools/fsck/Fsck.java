@@ -43,7 +43,12 @@ public final class Fsck {
     }
 
     /** Creates a check of {@code objects}, which must retry transient failures. */
-    public Fsck(ObjectStore objects, BucketDirectory buckets, ClusterRecord cluster, Environment environment, FsckOptions options) {
+    public Fsck(
+            ObjectStore objects,
+            BucketDirectory buckets,
+            ClusterRecord cluster,
+            Environment environment,
+            FsckOptions options) {
         this.buckets = buckets;
         this.objects = objects;
         this.cluster = cluster;
@@ -90,7 +95,8 @@ public final class Fsck {
 
     private List<FsckReport.Segment> checkContainer(
             int containerId, BlockCache cache, Set<ChunkKey> requiredKeys, boolean findsLeaks) {
-        var store = new ContainerStore(objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
+        var store = new ContainerStore(
+                objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
         try {
             var context = new CheckContext(
                     new ContainerInspector(store, environment, cache),

@@ -1,9 +1,9 @@
 package io.epochstore.core.tools.repair;
 
 import io.epochstore.core.format.layout.BucketDirectory;
-import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
@@ -34,13 +34,14 @@ public final class Repair {
 
     /** Creates a repair of {@code objects}, which must retry transient failures. */
     public Repair(
-            ObjectStore objects, BucketDirectory buckets,
+            ObjectStore objects,
+            BucketDirectory buckets,
             ClusterRecord cluster,
             Environment environment,
             RepairOptions options,
             ToIntFunction<String> containerOfName) {
         this.objects = objects;
-this.buckets = buckets;
+        this.buckets = buckets;
         this.cluster = cluster;
         this.environment = environment;
         this.options = options;

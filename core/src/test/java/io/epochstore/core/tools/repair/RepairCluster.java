@@ -1,6 +1,5 @@
 package io.epochstore.core.tools.repair;
 
-import io.epochstore.core.format.layout.BucketDirectory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -127,7 +127,13 @@ final class RepairCluster {
         ObjectStore objects = repairStoreDecorator.apply(store.connect(process, new TrackingAllocator()));
         return new RepairProcess(process, process.getEnvironment().scheduler().fork("repair", () -> {
             List<RepairReport> reports = new ArrayList<>();
-            new Repair(objects, BucketDirectory.ofSingleBucket(objects), CLUSTER, process.getEnvironment(), options, RepairCluster::getContainerOfName)
+            new Repair(
+                            objects,
+                            BucketDirectory.ofSingleBucket(objects),
+                            CLUSTER,
+                            process.getEnvironment(),
+                            options,
+                            RepairCluster::getContainerOfName)
                     .repairContainers(List.of(CONTAINER_ID), reports::add);
             return reports;
         }));

@@ -1,24 +1,25 @@
 package io.epochstore.harness.admin;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
-import io.epochstore.protocol.v1.ContainerReport;
-import java.time.Duration;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.Map;
-import com.google.common.base.Stopwatch;
-import java.util.TreeMap;
 import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Stopwatch;
 import io.epochstore.client.AdminClient;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.harness.task.Tasks;
 import io.epochstore.harness.workload.SegmentPlan;
+import io.epochstore.protocol.v1.ContainerReport;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Makes a cluster finish its deferred work, so that a measurement includes that work. All methods block. */
@@ -30,16 +31,17 @@ public final class Settler {
     private final EpochstoreClient client;
     private final AdminClient admin;
     private final ClusterMonitor monitor;
- private final Duration timeout;
- private final Consumer<String> progressListener;
+    private final Duration timeout;
+    private final Consumer<String> progressListener;
 
- /** What each unfinished container is doing. */
- private final Map<Integer, String> stepByContainer = new ConcurrentSkipListMap<>();
+    /** What each unfinished container is doing. */
+    private final Map<Integer, String> stepByContainer = new ConcurrentSkipListMap<>();
 
     /** Creates a settler that fails a pass over the containers after {@code timeout}. */
-    public Settler(EpochstoreClient client, ClusterMonitor monitor, Duration timeout, Consumer<String> progressListener) {
-this.timeout = timeout;
-this.progressListener = progressListener;
+    public Settler(
+            EpochstoreClient client, ClusterMonitor monitor, Duration timeout, Consumer<String> progressListener) {
+        this.timeout = timeout;
+        this.progressListener = progressListener;
         this.client = client;
         this.admin = client.getAdmin();
         this.monitor = monitor;
@@ -86,7 +88,8 @@ this.progressListener = progressListener;
     }
 
     private void runForEachContainer(Tasks.Action<Integer> action) throws InterruptedException, ExecutionException {
-        List<Integer> containerIds = IntStream.range(0, client.getContainerCount()).boxed().toList();
+        List<Integer> containerIds =
+                IntStream.range(0, client.getContainerCount()).boxed().toList();
         var pass = new FutureTask<>(() -> {
             Tasks.runForEach(containerIds, CONCURRENT_REQUESTS, containerId -> {
                 action.run(containerId);
@@ -97,10 +100,19 @@ this.progressListener = progressListener;
         Thread thread = Thread.startVirtualThread(pass);
         try {
             for (Stopwatch elapsed = Stopwatch.createStarted(); !thread.join(PROGRESS_INTERVAL); ) {
-                checkState(elapsed.elapsed().compareTo(timeout) < 0, "the cluster has not settled after %s s; unfinished containers: %s", timeout.toSeconds(), stepByContainer);
-                progressListener.accept("containers %s, %d marked chunks".formatted(
-                        stepByContainer.values().stream().collect(Collectors.groupingBy(step -> step, TreeMap::new, Collectors.counting())),
-                        monitor.getContainerReports().stream().mapToLong(ContainerReport::getGarbageChunkCount).sum()));
+                checkState(
+                        elapsed.elapsed().compareTo(timeout) < 0,
+                        "the cluster has not settled after %s s; unfinished containers: %s",
+                        timeout.toSeconds(),
+                        stepByContainer);
+                progressListener.accept("containers %s, %d marked chunks"
+                        .formatted(
+                                stepByContainer.values().stream()
+                                        .collect(Collectors.groupingBy(
+                                                step -> step, TreeMap::new, Collectors.counting())),
+                                monitor.getContainerReports().stream()
+                                        .mapToLong(ContainerReport::getGarbageChunkCount)
+                                        .sum()));
             }
             pass.get();
         } finally {
@@ -108,7 +120,8 @@ this.progressListener = progressListener;
         }
     }
 
-    private void awaitStep(int containerId, String step, Future<?> completion) throws InterruptedException, ExecutionException {
+    private void awaitStep(int containerId, String step, Future<?> completion)
+            throws InterruptedException, ExecutionException {
         stepByContainer.put(containerId, step);
         completion.get();
     }

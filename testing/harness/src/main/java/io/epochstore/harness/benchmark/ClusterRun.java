@@ -1,6 +1,5 @@
 package io.epochstore.harness.benchmark;
 
-import java.time.Duration;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.emulator.control.LatencyProfile;
 import io.epochstore.harness.admin.ClusterMonitor;
@@ -26,6 +25,7 @@ import io.epochstore.harness.workload.Workload;
 import io.epochstore.localcluster.ClusterEndpoint;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.protocol.v1.ContainerReport;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -33,8 +33,8 @@ import java.util.concurrent.ExecutionException;
 /** The part of a run that exists once, however many shards generate load: faults, observation and settling. */
 final class ClusterRun implements AutoCloseable {
     private static final long SAMPLE_INTERVAL_MICROS = 250_000;
- private static final Duration MIN_SETTLING_TIMEOUT = Duration.ofMinutes(10);
- private static final int SETTLING_PER_LOAD_SECOND = 5;
+    private static final Duration MIN_SETTLING_TIMEOUT = Duration.ofMinutes(10);
+    private static final int SETTLING_PER_LOAD_SECOND = 5;
 
     private final Workload workload;
     private final Emulators emulators;
@@ -58,11 +58,16 @@ final class ClusterRun implements AutoCloseable {
         this.emulators = emulators;
         this.cluster = cluster;
         this.listener = listener;
-        emulators.setProfiles(LatencyProfile.parse(workload.storeProfile()), LatencyProfile.parse(workload.logStoreProfile()));
+        emulators.setProfiles(
+                LatencyProfile.parse(workload.storeProfile()), LatencyProfile.parse(workload.logStoreProfile()));
         client = EpochstoreClient.connect(LoadGenerator.createClientConfig(workload, endpoint));
         workload.checkContainerCount(client.getContainerCount());
         monitor = new ClusterMonitor(client.getAdmin(), workload.nodes(), this::onTakeover, violations);
-        settler = new Settler(client, monitor, MIN_SETTLING_TIMEOUT.plusSeconds((long) (SETTLING_PER_LOAD_SECOND * workload.durationSeconds())), listener::onSettlingProgress);
+        settler = new Settler(
+                client,
+                monitor,
+                MIN_SETTLING_TIMEOUT.plusSeconds((long) (SETTLING_PER_LOAD_SECOND * workload.durationSeconds())),
+                listener::onSettlingProgress);
     }
 
     /** Finishes the work that the warmup deferred, so that the measurement does not include it. */

@@ -40,7 +40,8 @@ final class CostMeter {
                         .filter(bytes -> bytes > 0)
                         .orElse(null),
                 computeCpuSeconds(initialEmulatorUsage, cluster.flatMap(LocalCluster::sampleEmulatorUsage)),
-                emulators.isEmpty() ? null : emulators.measureTrafficSince(initialStatistics), emulators.isEmpty() ? null : emulators.measureLogTrafficSince(initialStatistics));
+                emulators.isEmpty() ? null : emulators.measureTrafficSince(initialStatistics),
+                emulators.isEmpty() ? null : emulators.measureLogTrafficSince(initialStatistics));
     }
 
     private static @Nullable Double computeCpuSeconds(Optional<ResourceUsage> before, Optional<ResourceUsage> after) {

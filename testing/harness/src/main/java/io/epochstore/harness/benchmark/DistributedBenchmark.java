@@ -64,7 +64,8 @@ public final class DistributedBenchmark {
         if (emulatorEndpoints.isEmpty()) {
             schedule.workload().checkEmulatorUnneeded();
         }
-        try (Emulators emulators = new Emulators(emulatorEndpoints, schedule.workload().logBuckets())) {
+        try (Emulators emulators =
+                new Emulators(emulatorEndpoints, schedule.workload().logBuckets())) {
             // Generators can read history before this process has seen every container serve.
             if (schedule.workload().historyChunksPerContainer() > 0) {
                 emulators.loadVirtualObjects();

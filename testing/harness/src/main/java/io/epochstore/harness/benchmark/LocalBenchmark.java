@@ -1,6 +1,5 @@
 package io.epochstore.harness.benchmark;
 
-import java.util.stream.IntStream;
 import static java.util.stream.Collectors.joining;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -38,6 +37,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,7 +94,12 @@ public final class LocalBenchmark {
             tls.getTrustProperties().forEach(System::setProperty);
         });
         return new StoreSpec.Emulated(
-                LatencyProfile.NONE.toString(), false, estimateStoredMb(), /* servesHistory= */ true, workload.buckets(), workload.logBuckets());
+                LatencyProfile.NONE.toString(),
+                false,
+                estimateStoredMb(),
+                /* servesHistory= */ true,
+                workload.buckets(),
+                workload.logBuckets());
     }
 
     /** Runs under a new, unique prefix in the buckets of {@code storeUri}, and deletes that prefix if the run passes. */
@@ -119,7 +124,9 @@ public final class LocalBenchmark {
     /** Returns {@code count} locations with distinct prefixes, in each of {@code buckets} in turn. */
     private static String formatRunUris(List<StoreUri> buckets, String prefix, int count) {
         return IntStream.range(0, count)
-                .mapToObj(index -> buckets.get(index % buckets.size()).appendPrefix(prefix + index + "/").toString())
+                .mapToObj(index -> buckets.get(index % buckets.size())
+                        .appendPrefix(prefix + index + "/")
+                        .toString())
                 .collect(joining(","));
     }
 
@@ -143,8 +150,7 @@ public final class LocalBenchmark {
         ClusterSpec spec = new ClusterSpec(
                 directory, storeSpec, workload.nodes(), workload.containers(), 0, workload.nodeCores(), partitionable);
         try (LocalCluster cluster = LocalCluster.startWithoutNodes(spec.withCredentials(credentials));
-                Emulators emulators =
-                        new Emulators(cluster.getEmulatorEndpoints(), workload.logBuckets());
+                Emulators emulators = new Emulators(cluster.getEmulatorEndpoints(), workload.logBuckets());
                 BenchmarkStore store = new BenchmarkStore(cluster.getStoreUri())) {
             Optional<History> history = preloadHistory(cluster, store, emulators);
             cluster.setNodeOptions(options.nodeOptions());

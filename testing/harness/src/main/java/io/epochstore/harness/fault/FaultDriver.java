@@ -1,7 +1,5 @@
 package io.epochstore.harness.fault;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import io.epochstore.harness.store.Emulators;
 import io.epochstore.harness.task.TaskGroup;
 import io.epochstore.harness.task.Tasks;
@@ -9,6 +7,8 @@ import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.trace.Violations;
 import io.epochstore.harness.workload.Fault;
 import io.epochstore.localcluster.LocalCluster;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -98,7 +98,9 @@ public final class FaultDriver implements AutoCloseable {
 
     private void injectStoreFault(Fault fault, List<Integer> containerIds) throws InterruptedException {
         try (var _ = log.startFault(fault.type(), "all nodes", containerIds);
-                var _ = context.emulators().installRules(StoreFaultRules.createRules(fault, context.workload().buckets()))) {
+                var _ = context.emulators()
+                        .installRules(StoreFaultRules.createRules(
+                                fault, context.workload().buckets()))) {
             context.sleepForDuration(fault);
         }
     }
@@ -111,7 +113,9 @@ public final class FaultDriver implements AutoCloseable {
     }
 
     private Emulators.InstalledRules installBucketRules(Fault fault) {
-        return context.emulators().installRules(StoreFaultRules.createRules(fault, context.workload().buckets()), selectBuckets(fault));
+        return context.emulators()
+                .installRules(
+                        StoreFaultRules.createRules(fault, context.workload().buckets()), selectBuckets(fault));
     }
 
     private String describeBuckets(Fault fault) {
@@ -120,8 +124,12 @@ public final class FaultDriver implements AutoCloseable {
 
     /** Successive faults of a workload act on successive buckets. */
     private List<Integer> selectBuckets(Fault fault) {
-        List<Integer> buckets = new ArrayList<>(context.emulators().listBuckets(fault.type().affectsLogBuckets()));
-        Collections.rotate(buckets, Long.hashCode(context.workload().seed()) - context.workload().faults().indexOf(fault));
+        List<Integer> buckets =
+                new ArrayList<>(context.emulators().listBuckets(fault.type().affectsLogBuckets()));
+        Collections.rotate(
+                buckets,
+                Long.hashCode(context.workload().seed())
+                        - context.workload().faults().indexOf(fault));
         return buckets.subList(0, Math.min(buckets.size(), fault.countTargets()));
     }
 

@@ -24,7 +24,8 @@ final class StoreFaultRules {
             case STORE_THROTTLE ->
                 List.of(FaultRule.of(new FaultAction.Throttle(fault.count()))
                         .withOperations(Operation.PUT, Operation.DELETE));
-            case STORE_REQUEST_LIMIT -> List.of(FaultRule.of(new FaultAction.Throttle((double) fault.count() / bucketCount)));
+            case STORE_REQUEST_LIMIT ->
+                List.of(FaultRule.of(new FaultAction.Throttle((double) fault.count() / bucketCount)));
             case BUCKET_OUTAGE, LOG_BUCKET_OUTAGE, LOG_BUCKET_LOSS -> List.of(FaultRule.of(new FaultAction.Drop()));
             default -> throw new IllegalArgumentException(fault.type() + " does not act on the store");
         };

@@ -65,7 +65,8 @@ final class SegmentSet {
                 createOrFindSegment(client, name, new RetentionPolicy(retentionMillis, 0)),
                 Seeds.deriveSeed(context.workload().seed(), name),
                 context.preloadedBytes().findLength(name).orElse(0),
-retentionMillis, context.workload().payloadFile());
+                retentionMillis,
+                context.workload().payloadFile());
         SegmentTrace trace = new SegmentTrace(traced, context.preloadedBytes(), context.violations());
         traces.add(trace);
         LoadSegment segment = new LoadSegment(context, client, writerClients, index, trace);

@@ -38,5 +38,6 @@ public record ClusterResult(
             @Nullable Double nodeCpuSeconds,
             @Nullable Long peakNodeRssBytes,
             @Nullable Double emulatorCpuSeconds,
-            @Nullable StoreTraffic traffic, @Nullable StoreTraffic logBucketTraffic) {}
+            @Nullable StoreTraffic traffic,
+            @Nullable StoreTraffic logBucketTraffic) {}
 }

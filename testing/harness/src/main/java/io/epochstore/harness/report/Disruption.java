@@ -1,10 +1,10 @@
 package io.epochstore.harness.report;
 
-import io.epochstore.harness.workload.FaultType;
 import io.epochstore.harness.admin.Takeover;
 import io.epochstore.harness.fault.FaultEvent;
 import io.epochstore.harness.trace.Interval;
 import io.epochstore.harness.trace.RunClock;
+import io.epochstore.harness.workload.FaultType;
 import io.epochstore.harness.workload.FaultType.Category;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,7 @@ record Disruption(int containerId, Category category, Interval interval, Optiona
         }
         for (Takeover takeover : findUnexplained(takeovers, disruptions)) {
             if (takeover.planned()) {
-disruptions.add(attributeMove(takeover, faults));
+                disruptions.add(attributeMove(takeover, faults));
             }
         }
         return disruptions;
@@ -64,11 +64,17 @@ disruptions.add(attributeMove(takeover, faults));
     /** A handoff during a bucket's slowdown belongs to that fault, and leaves no more out of the steady figures. */
     private static Disruption attributeMove(Takeover move, List<FaultEvent> faults) {
         return faults.stream()
-                .filter(fault -> fault.type() == FaultType.BUCKET_SLOWDOWN && fault.active().contains(move.assignedMicros()))
+                .filter(fault -> fault.type() == FaultType.BUCKET_SLOWDOWN
+                        && fault.active().contains(move.assignedMicros()))
                 .map(fault -> fault.active().startMicros())
-                .map(start -> new Disruption(move.containerId(), Category.BUCKET, new Interval(start, start), Optional.of(move)))
+                .map(start -> new Disruption(
+                        move.containerId(), Category.BUCKET, new Interval(start, start), Optional.of(move)))
                 .findFirst()
-                .orElseGet(() -> new Disruption(move.containerId(), Category.PLANNED, new Interval(move.assignedMicros(), move.servingMicros()), Optional.of(move)));
+                .orElseGet(() -> new Disruption(
+                        move.containerId(),
+                        Category.PLANNED,
+                        new Interval(move.assignedMicros(), move.servingMicros()),
+                        Optional.of(move)));
     }
 
     private static Disruption attributeFault(FaultEvent fault, int containerId, List<Takeover> takeovers) {
@@ -83,7 +89,11 @@ disruptions.add(attributeMove(takeover, faults));
                 .filter(each -> each.containerId() == containerId && attributed.contains(each.servingMicros()))
                 .findFirst();
         // Nodes must avoid a slow bucket, so only the margin that follows the start of the fault is left out.
-        long endMicros = takeover.map(Takeover::servingMicros).orElse(fault.type() == FaultType.BUCKET_SLOWDOWN ? startMicros : fault.active().endMicros());
+        long endMicros = takeover.map(Takeover::servingMicros)
+                .orElse(
+                        fault.type() == FaultType.BUCKET_SLOWDOWN
+                                ? startMicros
+                                : fault.active().endMicros());
         return new Disruption(containerId, category, new Interval(startMicros, endMicros), takeover);
     }
 }

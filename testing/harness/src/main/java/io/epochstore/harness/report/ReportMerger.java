@@ -215,10 +215,7 @@ public final class ReportMerger {
         putTraffic("deletesPerGB", StoreTraffic::deleteCount, gigabytes);
         putTraffic("writeAmplification", StoreTraffic::writtenBytes, (double) acknowledgedBytes);
         putTraffic("readAmplification", StoreTraffic::readBytes, (double) acknowledgedBytes);
-        putTraffic(
-                "requestDollarsPerTB",
-                this::computeRequestDollars,
-                gigabytes / 1000);
+        putTraffic("requestDollarsPerTB", this::computeRequestDollars, gigabytes / 1000);
         putTraffic("peakStoreConnections", StoreTraffic::peakNodeConnections, 1);
         putNumber("collectedChunksPerSecond", cluster.garbage().collectedChunksPerSecond());
         fields.put("peakGarbageBytes", cluster.garbage().peakBytes());
@@ -229,7 +226,8 @@ public final class ReportMerger {
         RequestPrices prices = RequestPrices.forProfile(cluster.workload().storeProfile());
         RequestPrices logPrices = RequestPrices.forProfile(cluster.workload().logStoreProfile());
         StoreTraffic logTraffic = cluster.cost().logBucketTraffic();
-        return prices.computeDollars(traffic) + (logTraffic == null ? 0 : logPrices.computeDollars(logTraffic) - prices.computeDollars(logTraffic));
+        return prices.computeDollars(traffic)
+                + (logTraffic == null ? 0 : logPrices.computeDollars(logTraffic) - prices.computeDollars(logTraffic));
     }
 
     private Histogram collectStalls(Category category) {

@@ -122,7 +122,12 @@ public final class TraceAnalyzer {
         for (int index : disruptionIndexes) {
             Disruption disruption = disruptions.get(index);
             if (disruption.interval().extendBy(STALL_MARGIN_SECONDS).overlaps(startMicros, endMicros)
-                    && !(disruption.category() == FaultType.Category.PLANNED && (overlapsFailure(disruptionIndexes, startMicros, endMicros) || overlapsFailure(disruptionIndexes, disruption.interval().startMicros(), disruption.interval().endMicros())))) {
+                    && !(disruption.category() == FaultType.Category.PLANNED
+                            && (overlapsFailure(disruptionIndexes, startMicros, endMicros)
+                                    || overlapsFailure(
+                                            disruptionIndexes,
+                                            disruption.interval().startMicros(),
+                                            disruption.interval().endMicros())))) {
                 stallMicros[index] =
                         Math.max(stallMicros[index], disruption.computeStallMicros(startMicros, endMicros));
             }
@@ -132,7 +137,8 @@ public final class TraceAnalyzer {
     private boolean overlapsFailure(List<Integer> disruptionIndexes, long startMicros, long endMicros) {
         return disruptionIndexes.stream()
                 .map(disruptions::get)
-                .anyMatch(each -> each.category().isNodeFailure() && each.interval().overlaps(startMicros, endMicros));
+                .anyMatch(each ->
+                        each.category().isNodeFailure() && each.interval().overlaps(startMicros, endMicros));
     }
 
     private void addIfSteady(Metric metric, int containerId, long startMicros, long endMicros) {

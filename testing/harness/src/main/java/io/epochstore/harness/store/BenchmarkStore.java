@@ -1,10 +1,8 @@
 package io.epochstore.harness.store;
 
-import java.time.Duration;
-import io.epochstore.core.bucket.MonitoredBuckets;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.tools.fsck.Fsck;
@@ -22,20 +20,22 @@ import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.ByteBufAllocator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The harness's connection to a cluster's buckets. Thread-safe; all methods block. */
 public final class BenchmarkStore implements AutoCloseable {
     private static final String CLIENT_NAME = "bench";
- private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(5);
 
     private final Environment environment = SystemEnvironment.create();
     private final String storeUri;
     private final S3Stores connections;
-    
-/** Loaded at the first use, since the store may not yet be formatted. */
-private final Supplier<MonitoredBuckets> buckets = Suppliers.memoize(this::loadBuckets);
+
+    /** Loaded at the first use, since the store may not yet be formatted. */
+    private final Supplier<MonitoredBuckets> buckets = Suppliers.memoize(this::loadBuckets);
 
     public BenchmarkStore(String storeUri) {
         this.storeUri = storeUri;
@@ -105,7 +105,8 @@ private final Supplier<MonitoredBuckets> buckets = Suppliers.memoize(this::loadB
     }
 
     private MonitoredBuckets loadBuckets() {
-        var loaded = new MonitoredBuckets(loadClusterRecord(), connections.getBuckets(), connections::openBucket, environment);
+        var loaded = new MonitoredBuckets(
+                loadClusterRecord(), connections.getBuckets(), connections::openBucket, environment);
         loaded.loadRecord();
         var _ = loaded.findUnusableBuckets(VERIFICATION_TIMEOUT);
         return loaded;

@@ -1,6 +1,7 @@
 package io.epochstore.harness.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.emulator.control.EmulatorClient;
 import io.epochstore.emulator.control.EmulatorStatistics;
 import io.epochstore.emulator.control.FaultRule;
@@ -34,7 +35,11 @@ public final class Emulators implements AutoCloseable {
 
     /** Each of {@code endpoints} serves one bucket. The last {@code logBucketCount} serve the log buckets. */
     public Emulators(List<URI> endpoints, int logBucketCount) {
-        checkArgument(endpoints.isEmpty() || endpoints.size() > logBucketCount, "%s emulators cannot serve a chunk bucket and %s log buckets", endpoints.size(), logBucketCount);
+        checkArgument(
+                endpoints.isEmpty() || endpoints.size() > logBucketCount,
+                "%s emulators cannot serve a chunk bucket and %s log buckets",
+                endpoints.size(),
+                logBucketCount);
         chunkBucketCount = Math.max(0, endpoints.size() - logBucketCount);
         emulators = endpoints.stream().map(EmulatorClient::new).toList();
     }
@@ -45,7 +50,9 @@ public final class Emulators implements AutoCloseable {
 
     /** Returns the indexes of the log buckets, or else of the chunk buckets. */
     public List<Integer> listBuckets(boolean log) {
-        return (log ? IntStream.range(chunkBucketCount, emulators.size()) : IntStream.range(0, chunkBucketCount)).boxed().toList();
+        return (log ? IntStream.range(chunkBucketCount, emulators.size()) : IntStream.range(0, chunkBucketCount))
+                .boxed()
+                .toList();
     }
 
     public void setProfiles(LatencyProfile chunkProfile, LatencyProfile logProfile) {
@@ -63,7 +70,8 @@ public final class Emulators implements AutoCloseable {
     }
 
     public InstalledRules installRules(List<FaultRule> rules, List<Integer> buckets) {
-        return new InstalledRules(buckets.stream().map(emulators::get)
+        return new InstalledRules(buckets.stream()
+                .map(emulators::get)
                 .flatMap(emulator -> rules.stream().map(rule -> new InstalledRule(emulator, emulator.addFault(rule))))
                 .toList());
     }
@@ -83,7 +91,9 @@ public final class Emulators implements AutoCloseable {
 
     /** Like {@link #measureTrafficSince}, for the log buckets alone. */
     public StoreTraffic measureLogTrafficSince(List<EmulatorStatistics> before) {
-        return computeTraffic(before.subList(chunkBucketCount, emulators.size()), readStatistics().subList(chunkBucketCount, emulators.size()));
+        return computeTraffic(
+                before.subList(chunkBucketCount, emulators.size()),
+                readStatistics().subList(chunkBucketCount, emulators.size()));
     }
 
     private static StoreTraffic computeTraffic(List<EmulatorStatistics> before, List<EmulatorStatistics> after) {

@@ -1,13 +1,14 @@
 package io.epochstore.harness.trace;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.nio.file.Files;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Map;
-import java.nio.file.Path;
 import java.io.UncheckedIOException;
-import static com.google.common.base.Preconditions.checkArgument;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.GZIPInputStream;
 
 /** Payloads as compressible as real data: 16 unique bytes, and then a file's content from a seeded offset, cyclically. Immutable. */
@@ -21,12 +22,17 @@ final class PayloadFile {
     private final byte[] content;
 
     private PayloadFile(String path) {
-        try (InputStream file = Files.newInputStream(Path.of(path)); InputStream input = new GZIPInputStream(file)) {
+        try (InputStream file = Files.newInputStream(Path.of(path));
+                InputStream input = new GZIPInputStream(file)) {
             content = input.readNBytes(MAX_CONTENT_BYTES + 1);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read payloadFile " + path + ": " + e, e);
         }
-        checkArgument(content.length > 0 && content.length <= MAX_CONTENT_BYTES, "payloadFile %s must hold 1 to %s bytes", path, MAX_CONTENT_BYTES);
+        checkArgument(
+                content.length > 0 && content.length <= MAX_CONTENT_BYTES,
+                "payloadFile %s must hold 1 to %s bytes",
+                path,
+                MAX_CONTENT_BYTES);
     }
 
     static PayloadFile load(String path) {

@@ -10,7 +10,8 @@ import io.epochstore.protocol.Routing;
  * @param retentionMillis the age limit, or 0 if there is none
  * @param payloadFile the gzip file from which payloads are taken, or an empty string for incompressible ones
  */
-public record TracedSegment(String name, long id, long payloadSeed, long preloadedLength, long retentionMillis, String payloadFile) {
+public record TracedSegment(
+        String name, long id, long payloadSeed, long preloadedLength, long retentionMillis, String payloadFile) {
     public TracedSegment(String name, long id, long payloadSeed, long preloadedLength, long retentionMillis) {
         this(name, id, payloadSeed, preloadedLength, retentionMillis, "");
     }

@@ -39,8 +39,8 @@ public enum FaultType {
         SILENT,
         COORDINATOR,
         STORE,
-/** Some buckets are slow or down, and the others are not. */
-BUCKET,
+        /** Some buckets are slow or down, and the others are not. */
+        BUCKET,
         /** The load generator injects the fault through the public client. */
         CLIENT;
 
@@ -73,7 +73,10 @@ BUCKET,
     }
 
     boolean requiresEmulator() {
-        return category == Category.STORE || category == Category.BUCKET || this == ISOLATE_FROM_STORE || this == KILL_WITH_DELAYED_WRITES;
+        return category == Category.STORE
+                || category == Category.BUCKET
+                || this == ISOLATE_FROM_STORE
+                || this == KILL_WITH_DELAYED_WRITES;
     }
 
     /** Returns the spelling used in workload files. */

@@ -1,11 +1,11 @@
 package io.epochstore.harness.workload;
 
-import io.epochstore.core.bucket.BucketEditor;
 import static io.epochstore.harness.workload.FieldChecks.checkFraction;
 import static io.epochstore.harness.workload.FieldChecks.checkNonNegative;
 import static io.epochstore.harness.workload.FieldChecks.checkPositive;
 import static io.epochstore.harness.workload.FieldChecks.checkRange;
 
+import io.epochstore.core.bucket.BucketEditor;
 import io.epochstore.emulator.control.LatencyProfile;
 import io.epochstore.protocol.ProtocolLimits;
 import java.util.List;
@@ -41,7 +41,11 @@ public record Workload(
         double writerChurnPerSecond,
         long historyChunksPerContainer,
         double historySpanSeconds,
-        String storeProfile, int buckets, int logBuckets, String logStoreProfile, String payloadFile,
+        String storeProfile,
+        int buckets,
+        int logBuckets,
+        String logStoreProfile,
+        String payloadFile,
         List<Fault> faults) {
     public static final double BYTES_PER_MB = 1e6;
     private static final int MAX_CONTAINERS = 65_536;
@@ -95,7 +99,8 @@ public record Workload(
         checkNonNegative("historyChunksPerContainer", (double) historyChunksPerContainer);
         checkNonNegative("historySpanSeconds", historySpanSeconds);
         storeProfile = normalizeProfile("storeProfile", storeProfile);
-        logStoreProfile = logStoreProfile.isEmpty() ? storeProfile : normalizeProfile("logStoreProfile", logStoreProfile);
+        logStoreProfile =
+                logStoreProfile.isEmpty() ? storeProfile : normalizeProfile("logStoreProfile", logStoreProfile);
         checkRange("buckets", buckets, 0, MAX_BUCKETS);
         buckets = Math.max(1, buckets);
         if (!BucketEditor.LOG_BUCKET_COUNTS.contains(logBuckets)) {
@@ -105,7 +110,11 @@ public record Workload(
             checkRange("faults[" + index + "].atSeconds", faults.get(index).atSeconds(), 0, durationSeconds);
             Fault fault = faults.get(index);
             if (fault.type().getCategory() == FaultType.Category.BUCKET) {
-                checkRange("faults[" + index + "].count", fault.countTargets(), 1, fault.type().affectsLogBuckets() ? logBuckets : buckets);
+                checkRange(
+                        "faults[" + index + "].count",
+                        fault.countTargets(),
+                        1,
+                        fault.type().affectsLogBuckets() ? logBuckets : buckets);
             }
         }
         appendSizes = List.copyOf(appendSizes);

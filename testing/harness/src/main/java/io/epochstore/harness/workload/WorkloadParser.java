@@ -1,7 +1,5 @@
 package io.epochstore.harness.workload;
 
-import java.nio.file.Files;
-import java.io.InputStream;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonLocation;
@@ -14,8 +12,10 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
@@ -58,7 +58,8 @@ public final class WorkloadParser {
         }
     }
 
-    private static Workload convertTree(JsonNode tree, Map<String, String> overrides, Path file) throws JsonProcessingException {
+    private static Workload convertTree(JsonNode tree, Map<String, String> overrides, Path file)
+            throws JsonProcessingException {
         if (!(tree instanceof ObjectNode object)) {
             throw new WorkloadException("a workload must be a JSON object");
         }
@@ -73,7 +74,8 @@ public final class WorkloadParser {
 
     /** Returns the absolute path of {@code file}, which must be a gzip file with content. */
     private static String checkPayloadFile(Path file) {
-        try (InputStream compressed = Files.newInputStream(file); InputStream input = new GZIPInputStream(compressed)) {
+        try (InputStream compressed = Files.newInputStream(file);
+                InputStream input = new GZIPInputStream(compressed)) {
             if (input.read() < 0) {
                 throw new WorkloadException("payloadFile " + file + " has no content");
             }
