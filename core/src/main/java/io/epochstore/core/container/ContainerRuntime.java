@@ -19,7 +19,7 @@ import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.write.command.RowCacheBudget;
-import io.epochstore.core.write.commit.CommitActivity;
+import io.epochstore.core.write.commit.CommitSchedule;
 import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.scheduler.StoreSchedulers;
@@ -86,7 +86,7 @@ public final class ContainerRuntime implements ContainerFactory {
                 MemoryBudget.createStandalone(memory.tableWriteBytes()),
                 new TakeoverBudget(memory.takeoverBytes()),
                 new StoreSchedulers(buckets::getBucket, environment, config.hedgeDelay()),
-                new CommitActivity(environment.clock()));
+                new CommitSchedule(config.commit().policy(), environment));
     }
 
     @Override

@@ -82,7 +82,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 config.gc().maxClockSkew());
         var nameVersions = new NameVersions(recovered.logStart(), recovered.getLogHeaders());
         log = new GroupCommit(
-                context, config.commit(), node.commitActivity(), commitClock, state, account, confirmer, this);
+                context, config.commit(), node.commitSchedule(), commitClock, state, account, confirmer, this);
         commands = new CommandProcessor(context, config.commit(), state, nameVersions, node.rowCacheBudget(), log);
         queries = new SegmentQueries(context, state, confirmer, readers);
         tails = new TailRegistry(context, state, confirmer, readers);
@@ -230,7 +230,6 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     List<Command<?>> stopAccepting() {
         checkpointer.close();
         publisher.close();
-        commands.queueDeferred();
         return commands.takeUnapplied();
     }
 

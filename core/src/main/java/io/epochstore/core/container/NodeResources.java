@@ -6,7 +6,7 @@ import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.write.command.RowCacheBudget;
-import io.epochstore.core.write.commit.CommitActivity;
+import io.epochstore.core.write.commit.CommitSchedule;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.scheduler.StoreSchedulers;
 import io.epochstore.runtime.Environment;
@@ -35,4 +35,4 @@ record NodeResources(
         MemoryBudget tableWriteBudget,
         TakeoverBudget takeoverBudget,
         StoreSchedulers schedulers,
-        CommitActivity commitActivity) {}
+        CommitSchedule commitSchedule) {}

@@ -53,10 +53,6 @@ public final class AppendCommand extends Command<AppendResults> {
         return Charges.computeForAppends(appends.getCount(), appends.getPayloadBytes());
     }
 
-    long getPayloadBytes() {
-        return appends.getPayloadBytes();
-    }
-
     private void validateAppend(int index, int crc32c) {
         int length = appends.getLength(index);
         Rejections.checkAtLeast("payload size", length, 1);

@@ -38,9 +38,6 @@ public final class CommandProcessor {
     /** The serial of the first command that waits for each load, started or not. */
     private final NavigableSet<Long> blockedSerials = new TreeSet<>();
 
-    /** The appends that follow {@code queue}, and have neither a serial nor pinned rows. */
-    private final DeferredAppends deferred;
-
     private boolean processingScheduled;
     private long nextSerial = 1;
     private int runningLoadCount;
@@ -60,7 +57,6 @@ public final class CommandProcessor {
         this.context = context;
         this.state = state;
         this.log = log;
-        deferred = new DeferredAppends(context, log, this::queueDeferred);
         rows = new CachedRows(
                 settings.cachedRowCount(),
                 rowBudget.openShare(() -> context.executor().execute(this::processQueue)));
@@ -71,16 +67,7 @@ public final class CommandProcessor {
     /** Takes over an admitted command. */
     public void submitCommand(Command<?> command) {
         checkState(!stopped, "epoch %s accepts no more commands", context.epoch());
-        if (!(command instanceof AppendCommand appends && queue.isEmpty() && deferred.tryAdd(appends))) {
-            deferred.drainTo(this::queueCommand);
-            queueCommand(command);
-            scheduleProcessing();
-        }
-    }
-
-    /** Queues the deferred appends. */
-    public void queueDeferred() {
-        deferred.drainTo(this::queueCommand);
+        queueCommand(command);
         scheduleProcessing();
     }
 
@@ -103,9 +90,6 @@ public final class CommandProcessor {
         command.pinRows(rows, serial);
         if (!loadPlanned && rows.hasUnloadedRows()) {
             blockedSerials.add(serial);
-            if (command instanceof AppendCommand) {
-                deferred.pauseDeferral();
-            }
         }
         applyLoadedCommands();
         if (!queue.isEmpty()) {
@@ -170,7 +154,6 @@ public final class CommandProcessor {
     /** Stops applying commands, and returns those not applied; the caller fails them or passes them on. */
     public List<Command<?>> takeUnapplied() {
         stopped = true;
-        deferred.drainTo(queue::addLast);
         List<Command<?>> unapplied = List.copyOf(queue);
         queue.clear();
         return unapplied;

@@ -5,13 +5,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.time.Duration;
 
 /**
- * The request budget of the log, which trades acknowledgement latency for PUTs. {@link CommitPacer} applies it.
+ * The request budget of the log, which trades acknowledgement latency for PUTs. {@link CommitSchedule} applies it.
  *
- * @param minInterval the shortest period of a container's log chunks, unless they are full
- * @param baseInterval the period of a lightly loaded container, unless its store is fast or its node is crowded
+ * @param minInterval the shortest period of a container's log chunks, unless they are full; with 0, none waits
+ * @param baseInterval the period of a lightly loaded container, unless its log is fast or its node has many of them
  * @param maxInterval the longest period, which takes precedence over {@code nodeCommitsPerSecond}
- * @param bytesPerCommit the payload size that earns a container one additional log chunk
- * @param nodeCommitsPerSecond the limit on the log chunks that a node's containers earn by time alone
+ * @param bytesPerCommit the payload size for which a container writes one additional log chunk
+ * @param nodeCommitsPerSecond the limit on a node's log chunks to a slow log, besides those of {@code bytesPerCommit}
  */
 public record CommitPolicy(
         Duration minInterval,
@@ -20,7 +20,12 @@ public record CommitPolicy(
         int bytesPerCommit,
         int nodeCommitsPerSecond) {
     public static final CommitPolicy ADAPTIVE =
-            new CommitPolicy(Duration.ofMillis(20), Duration.ofMillis(140), Duration.ofMillis(250), 2_000_000, 250);
+            new CommitPolicy(Duration.ofMillis(22), Duration.ofMillis(140), Duration.ofMillis(350), 2_000_000, 200);
+
+    /** The commit latency from which the base interval applies in full. Even small PUTs to S3 Standard take this long. */
+    static final Duration SLOW_LOG_LATENCY = Duration.ofMillis(35);
+
+    private static final double NANOS_PER_SECOND = 1e9;
 
     public CommitPolicy {
         checkArgument(
@@ -40,5 +45,22 @@ public record CommitPolicy(
 
     public static CommitPolicy ofFixedInterval(Duration interval) {
         return new CommitPolicy(interval, interval, interval, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+
+    /**
+     * Returns the period of a container's log chunks. It has one chunk for each interval and one for each
+     * {@code bytesPerCommit}, so additional PUTs go where they shorten the wait of the most bytes.
+     *
+     * <p>The interval grows with the number of active containers, to bound the node's request cost. It falls with the
+     * square of the log's latency: a log is only worth making fast if appends do not wait much longer for their PUT to
+     * start than for it to finish.
+     */
+    long computePeriodNanos(double bytesPerNano, long latencyNanos, int activeContainerCount) {
+        double latencyRatio = Math.min(1, (double) latencyNanos / SLOW_LOG_LATENCY.toNanos());
+        double slowLogIntervalNanos = Math.max(
+                (double) baseInterval.toNanos(), activeContainerCount * NANOS_PER_SECOND / nodeCommitsPerSecond);
+        double commitsPerNano =
+                1 / (slowLogIntervalNanos * latencyRatio * latencyRatio) + bytesPerNano / bytesPerCommit;
+        return Math.clamp((long) (1 / commitsPerNano), minInterval.toNanos(), maxInterval.toNanos());
     }
 }

@@ -45,7 +45,7 @@ public final class GroupCommit implements EpochLog.Source {
     private final EpochContext context;
     private final CommitClock commitClock;
     private final CommitSettings settings;
-    private final CommitPacer pacer;
+    private final CommitSchedule.Entry schedule;
     private final CommittedState state;
     private final MemoryAccount account;
     private final OwnershipConfirmer confirmer;
@@ -53,7 +53,6 @@ public final class GroupCommit implements EpochLog.Source {
     private final EpochLog writer;
     private final Deque<Group> inFlight = new ArrayDeque<>();
     private final Set<PendingRequest<?>> unconfirmed = new LinkedHashSet<>();
-    private final OneShotTimer timer;
     private final OneShotTimer stallTimer;
     private LogBatch openBatch = new LogBatch();
     private Group open = new Group();
@@ -76,7 +75,7 @@ public final class GroupCommit implements EpochLog.Source {
     public GroupCommit(
             EpochContext context,
             CommitSettings settings,
-            CommitActivity activity,
+            CommitSchedule nodeSchedule,
             CommitClock commitClock,
             CommittedState state,
             MemoryAccount account,
@@ -89,10 +88,8 @@ public final class GroupCommit implements EpochLog.Source {
         this.account = account;
         this.confirmer = confirmer;
         this.listener = listener;
-        this.timer = new OneShotTimer(context.executor(), this::writeIfDue);
         this.stallTimer = new OneShotTimer(context.executor(), this::detachOpenPayloads);
-        this.pacer = new CommitPacer(
-                settings.policy(), activity, context.environment().clock());
+        this.schedule = nodeSchedule.createEntry(context.executor(), this::writeIfSlotAvailable);
         this.writer = new EpochLog(
                 context.store(),
                 new LogKey(context.store().containerId(), context.epoch(), 0),
@@ -122,7 +119,7 @@ public final class GroupCommit implements EpochLog.Source {
         return writer.getNextSlot();
     }
 
-    public boolean hasOpenChunk() {
+    private boolean hasOpenChunk() {
         return !openBatch.isEmpty();
     }
 
@@ -188,20 +185,9 @@ public final class GroupCommit implements EpochLog.Source {
 
     /** Writes the open chunk if it is due and a slot is available. The first chunk after an idle interval is due at once. */
     public void writeIfDue() {
-        long waitNanos = computeMaxWaitNanos(open.payloadBytes, open.chargedBytes);
-        if (waitNanos == 0) {
+        if (schedule.isDue() || open.chargedBytes >= settings.targetChunkBytes()) {
             writeIfSlotAvailable();
-        } else if (!openBatch.isEmpty()) {
-            timer.startIfIdle(Duration.ofNanos(waitNanos));
         }
-    }
-
-    /** Returns 0 if a chunk of this size is due, or else how long it waits unless a request triggers its write. */
-    public long computeMaxWaitNanos(long payloadBytes, long chargedBytes) {
-        long delayNanos = pacer.getDelayNanos(payloadBytes);
-        return delayNanos <= 0 || chargedBytes >= settings.targetChunkBytes()
-                ? 0
-                : delayNanos + pacer.getGracePeriod().toNanos();
     }
 
     private void writeIfSlotAvailable() {
@@ -232,8 +218,7 @@ public final class GroupCommit implements EpochLog.Source {
             return null;
         }
         confirmer.recordIssuedSlot(slot.offset());
-        timer.cancel();
-        pacer.recordWrite(open.payloadBytes);
+        schedule.recordWrite(open.payloadBytes);
         open.writeNanos = context.environment().clock().nanoTime();
         LogChunk chunk = openBatch.assembleChunk(
                 context.store().clusterId(), slot, committedOffset, commitTimeMillis.getAsLong(), context.allocator());
@@ -265,7 +250,7 @@ public final class GroupCommit implements EpochLog.Source {
     public void onCommitted(LogChunk content) {
         Group group = inFlight.removeFirst();
         long latencyNanos = context.environment().clock().nanoTime() - group.writeNanos;
-        pacer.recordLatency(latencyNanos);
+        schedule.recordLatency(latencyNanos);
         long requestBytes = (long) content.header().getAppendCount() * Charges.UNCOMMITTED_APPEND_BYTES;
         var chunk = new LiveChunk(content, group.chargedBytes - requestBytes, commitClock.readStoreTimeMillis());
         committedOffset = writer.getCommittedOffset();
@@ -298,7 +283,7 @@ public final class GroupCommit implements EpochLog.Source {
 
     /** Fails the requests of written chunks with {@code OUTCOME_UNKNOWN}, and all others with {@code refusal}. */
     public void close(ContainerException refusal) {
-        timer.cancel();
+        schedule.close();
         writer.close();
         var unknown = new ContainerException(
                 ErrorCode.OUTCOME_UNKNOWN, "the request may have been applied: " + refusal.getMessage());

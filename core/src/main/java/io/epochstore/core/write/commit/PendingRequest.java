@@ -25,10 +25,6 @@ public abstract class PendingRequest<T> {
         return future;
     }
 
-    public final long getChargedBytes() {
-        return chargedBytes;
-    }
-
     /** Validates the request and charges its memory. Returns false after failing it. */
     public final boolean admit(MemoryAccount memoryAccount) {
         long sizeBytes;

@@ -1,0 +1,198 @@
+package io.epochstore.core.write.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.SerialExecutor;
+import io.epochstore.runtime.TickInput;
+import io.epochstore.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CommitScheduleTest {
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "light container,      1,     1,  70, 132",
+        "average container,    8,  5900,  70,  88",
+        "hot container,        1, 99000, 200,  22",
+        "fast log,             8,  5900,  10,  22",
+        "degraded fast log,   11,  5900,  15,  22",
+        "many containers,     64,   400,  45, 308",
+        "maximum interval,   200,     1,  70, 352"
+    })
+    void periodFollowsLoadAndLatency(
+            String name, int containerCount, int bytesPerMilli, int latencyMillis, double expectedPeriodMillis) {
+        runNode(
+                CommitPolicy.ADAPTIVE,
+                node -> assertThat(node.measurePeriodMillis(containerCount, bytesPerMilli, latencyMillis))
+                        .as(name)
+                        .isCloseTo(expectedPeriodMillis, withinPercentage(3)));
+    }
+
+    @Test
+    void fixedIntervalIgnoresLoadAndLatency() {
+        runNode(
+                CommitPolicy.ofFixedInterval(Duration.ofMillis(100)),
+                node -> assertThat(node.measurePeriodMillis(50, 20_000, 1)).isCloseTo(100, withinPercentage(3)));
+    }
+
+    @Test
+    void containersShareTicks() {
+        runNode(CommitPolicy.ADAPTIVE, node -> {
+            node.measurePeriodMillis(30, 1000, 70);
+            long elapsedNanos = node.environment.clock().nanoTime() - node.startNanos;
+
+            assertThat(node.tickCount)
+                    .isLessThanOrEqualTo(
+                            elapsedNanos / CommitPolicy.ADAPTIVE.minInterval().toNanos());
+        });
+    }
+
+    @Test
+    void inputThatATickReadsJoinsTheDueChunk() {
+        runNode(CommitPolicy.ADAPTIVE, node -> {
+            var container = new TestContainer(node, 0, 70);
+            container.submitRequest();
+            node.unreadInput.add(container::submitRequest);
+            node.sleep(CommitPolicy.ADAPTIVE.baseInterval().plusMillis(30));
+
+            assertThat(node.tickCount).isOne();
+            assertThat(container.writeCount).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void idleNodeHasNoTickAndWritesAtOnceEvenAfterAnOutage() {
+        runNode(CommitPolicy.ADAPTIVE, node -> {
+            var container = new TestContainer(node, 0, 3_600_000);
+            container.submitRequest();
+            node.sleep(Duration.ofMillis(1));
+            assertThat(container.writeCount).isOne();
+            assertThat(container.entry.isDue()).isFalse();
+
+            node.sleep(CommitPolicy.ADAPTIVE.baseInterval().plusMillis(30));
+            assertThat(container.entry.isDue()).isTrue();
+            assertThat(node.readsOnArrival).isTrue();
+            node.sleep(Duration.ofHours(1));
+            assertThat(node.tickCount).isOne();
+        });
+    }
+
+    @Test
+    void closingTheLastActiveEntryResumesReadingOnArrival() {
+        runNode(CommitPolicy.ADAPTIVE, node -> {
+            var container = new TestContainer(node, 1, 70);
+            container.submitRequest();
+            node.sleep(Duration.ofSeconds(1));
+            assertThat(node.readsOnArrival).isFalse();
+
+            container.executor.execute(container.entry::close);
+            node.sleep(Duration.ofMillis(1));
+            assertThat(node.readsOnArrival).isTrue();
+        });
+    }
+
+    private static void runNode(CommitPolicy policy, Consumer<TestNode> scenario) {
+        new Simulation(1).run(environment -> scenario.accept(new TestNode(policy, environment)));
+    }
+
+    private static final class TestNode implements TickInput {
+        final Environment environment;
+        final CommitSchedule schedule;
+        final long startNanos;
+        final List<Runnable> unreadInput = new ArrayList<>();
+        long tickCount;
+        boolean readsOnArrival = true;
+
+        TestNode(CommitPolicy policy, Environment environment) {
+            this.environment = environment;
+            this.startNanos = environment.clock().nanoTime();
+            this.schedule = new CommitSchedule(policy, environment, this);
+        }
+
+        @Override
+        public void readSockets(Runnable onRead) {
+            tickCount++;
+            readsOnArrival = false;
+            unreadInput.forEach(Runnable::run);
+            unreadInput.clear();
+            onRead.run();
+        }
+
+        @Override
+        public void resumeReadingOnArrival() {
+            readsOnArrival = true;
+        }
+
+        /** Starts the containers a millisecond apart, and returns their mean period once it is steady. */
+        double measurePeriodMillis(int containerCount, int bytesPerMilli, int latencyMillis) {
+            Duration duration = Duration.ofSeconds(20);
+            List<TestContainer> containers = IntStream.range(0, containerCount)
+                    .mapToObj(_ -> new TestContainer(this, bytesPerMilli, latencyMillis))
+                    .toList();
+            for (TestContainer container : containers) {
+                container.submitRequest();
+                sleep(Duration.ofMillis(1));
+            }
+            sleep(duration);
+            containers.forEach(container -> container.writeCount = 0);
+            sleep(duration);
+            return (double) duration.toMillis()
+                    * containerCount
+                    / containers.stream()
+                            .mapToInt(container -> container.writeCount)
+                            .sum();
+        }
+
+        void sleep(Duration duration) {
+            environment.scheduler().sleep(duration);
+        }
+    }
+
+    /** After its first request, it has {@code bytesPerMilli} to write whenever it is due. */
+    private static final class TestContainer {
+        final SerialExecutor executor;
+        final CommitSchedule.Entry entry;
+        final TestNode node;
+        final int bytesPerMilli;
+        final Duration latency;
+        long lastWriteNanos;
+        boolean hasRequest;
+        int writeCount;
+
+        TestContainer(TestNode node, int bytesPerMilli, int latencyMillis) {
+            this.node = node;
+            this.bytesPerMilli = bytesPerMilli;
+            latency = Duration.ofMillis(latencyMillis);
+            lastWriteNanos = node.environment.clock().nanoTime();
+            executor = node.environment.scheduler().newSerialExecutor();
+            entry = node.schedule.createEntry(executor, this::writeIfDue);
+        }
+
+        void submitRequest() {
+            executor.execute(() -> {
+                hasRequest = true;
+                writeIfDue();
+            });
+        }
+
+        private void writeIfDue() {
+            if (entry.isDue() && (hasRequest || bytesPerMilli > 0)) {
+                long nowNanos = node.environment.clock().nanoTime();
+                entry.recordLatency(latency.toNanos());
+                entry.recordWrite(bytesPerMilli
+                        * Duration.ofNanos(nowNanos - lastWriteNanos).toMillis());
+                lastWriteNanos = nowNanos;
+                hasRequest = false;
+                writeCount++;
+            }
+        }
+    }
+}
