@@ -63,7 +63,7 @@ public final class SegmentState {
         }
     }
 
-    public void appendBytes(long offset, int byteCount) {
+    public void appendBytes(long offset, long byteCount) {
         checkState(state == SegmentRow.State.OPEN, "segment %s is appended to in state %s", id, state);
         checkState(offset == length, "offset %s does not continue a segment of length %s", offset, length);
         length += byteCount;

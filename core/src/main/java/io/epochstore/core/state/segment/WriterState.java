@@ -8,7 +8,7 @@ import io.epochstore.core.format.metadata.WriterRow;
 import java.util.OptionalLong;
 
 /**
- * What decides a writer's next request. Serving and replay share the apply methods. Not thread-safe.
+ * What decides a writer's next request, as replayed from the log and the stored row. Not thread-safe.
  *
  * <p>Its size is constant: the offsets of the retryable appends are only in the log and in the stored row.
  *
@@ -28,12 +28,12 @@ public final class WriterState {
     /** Whether a removal has superseded the stored row. */
     private boolean storedRowRemoved;
 
-    public void applyOpen(LogOperation.OpenWriter open) {
+    private void applyOpen(LogOperation.OpenWriter open) {
         continueFrom(open.generation(), open.lastSequence());
         openToken = OptionalLong.of(open.openToken());
     }
 
-    public void applyAppend(long appendGeneration, long sequence, long acknowledgedSequence) {
+    private void applyAppend(long appendGeneration, long sequence, long acknowledgedSequence) {
         continueFrom(appendGeneration, sequence - 1);
         lastSequence = sequence;
         appliedAppendCount++;

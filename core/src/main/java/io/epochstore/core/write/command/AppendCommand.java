@@ -73,10 +73,8 @@ public final class AppendCommand extends Command<AppendResults> {
 
     @Override
     void pinRows(CachedRows rows, long serial) {
-        for (int index = 0; index < appends.getCount(); index++) {
-            rows.pinWriter(appends.getWriterKey(index), serial);
-            rows.pinSegment(appends.getSegmentId(index), serial);
-        }
+        rows.writers.pinWriters(appends, serial);
+        rows.segments.pinSegments(appends, serial);
     }
 
     @Override
@@ -84,16 +82,16 @@ public final class AppendCommand extends Command<AppendResults> {
         int payloadPosition = 0;
         for (int index = 0; index < appends.getCount(); index++) {
             if (results.getFailure(index) == null) {
-                applyAppend(machine, index, payloadPosition, serial);
+                applyAppend(machine, index, payloadPosition);
             }
             payloadPosition += appends.getLength(index);
         }
         return results;
     }
 
-    private void applyAppend(StateMachine machine, int index, int payloadPosition, long serial) {
+    private void applyAppend(StateMachine machine, int index, int payloadPosition) {
         try {
-            long offset = machine.append(appends, index, payloadPosition, getScope(), serial);
+            long offset = machine.append(appends, index, payloadPosition, getScope());
             if (offset == StateMachine.DUPLICATE) {
                 addDuplicate(index, machine.getDuplicateResolver());
             } else {

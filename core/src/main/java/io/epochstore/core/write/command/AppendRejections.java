@@ -3,22 +3,19 @@ package io.epochstore.core.write.command;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.state.segment.WriterState;
-import org.jspecify.annotations.Nullable;
 
 /** The refusals of an append that depend on its writer's state. */
 final class AppendRejections {
     private AppendRejections() {}
 
-    static WriterState requireGeneration(WriterKey key, long generation, long sequence, @Nullable WriterState writer) {
-        if (writer == null) {
-            throw newRejection(ErrorCode.WRITER_NOT_FOUND, key, sequence, "the writer is not open", 0);
+    /** {@code currentGeneration} is 0 if the writer has no row. */
+    static ContainerException newWrongGeneration(
+            WriterKey key, long generation, long sequence, long currentGeneration) {
+        if (currentGeneration == 0) {
+            return newRejection(ErrorCode.WRITER_NOT_FOUND, key, sequence, "the writer is not open", 0);
         }
-        if (generation != writer.getGeneration()) {
-            String reason = "generation is " + generation + ", but the current one is " + writer.getGeneration();
-            throw newRejection(ErrorCode.WRITER_FENCED, key, sequence, reason, 0);
-        }
-        return writer;
+        String reason = "generation is " + generation + ", but the current one is " + currentGeneration;
+        return newRejection(ErrorCode.WRITER_FENCED, key, sequence, reason, 0);
     }
 
     static ContainerException newTooOld(WriterKey key, long sequence) {

@@ -59,6 +59,7 @@ public final class CommandProcessor {
         this.log = log;
         rows = new CachedRows(
                 settings.cachedRowCount(),
+                context.environment().random().nextLong(),
                 rowBudget.openShare(() -> context.executor().execute(this::processQueue)));
         duplicateResolver = new DuplicateResolver(context, state);
         machine = new StateMachine(log, duplicateResolver, context.store().containerId(), nameVersions, rows);

@@ -29,7 +29,7 @@ public final class CreateCommand extends Command<SegmentInfo> {
 
     @Override
     void pinRows(CachedRows rows, long serial) {
-        rows.pinName(name, serial);
+        rows.names.pin(name, serial);
     }
 
     @Override

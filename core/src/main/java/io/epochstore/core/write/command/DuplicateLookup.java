@@ -118,7 +118,11 @@ final class DuplicateLookup {
             WriterKey key = duplicate.writer();
             try {
                 Rejections.requireSegment(key.segmentId(), segments.get(key.segmentId()));
-                AppendRejections.requireGeneration(key, duplicate.generation(), duplicate.sequence(), writers.get(key));
+                long generation = writers.getOrDefault(key, new WriterState()).getGeneration();
+                if (generation != duplicate.generation()) {
+                    throw AppendRejections.newWrongGeneration(
+                            key, duplicate.generation(), duplicate.sequence(), generation);
+                }
                 outcomes.put(duplicate, Command.toFailure(AppendRejections.newTooOld(key, duplicate.sequence())));
             } catch (ContainerException rejection) {
                 outcomes.put(duplicate, Command.toFailure(rejection));

@@ -32,8 +32,8 @@ public final class OpenWritersCommand extends Command<List<Outcome<OpenedWriter>
     @Override
     void pinRows(CachedRows rows, long serial) {
         for (WriterOpening opening : openings) {
-            rows.pinSegment(opening.key().segmentId(), serial);
-            rows.pinWriter(opening.key(), serial);
+            rows.segments.pin(opening.key().segmentId(), serial);
+            rows.writers.pin(opening.key(), serial);
         }
     }
 

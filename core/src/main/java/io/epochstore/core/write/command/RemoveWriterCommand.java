@@ -20,8 +20,8 @@ public final class RemoveWriterCommand extends Command<Boolean> {
 
     @Override
     void pinRows(CachedRows rows, long serial) {
-        rows.pinSegment(key.segmentId(), serial);
-        rows.pinWriter(key, serial);
+        rows.segments.pin(key.segmentId(), serial);
+        rows.writers.pin(key, serial);
     }
 
     @Override

@@ -9,17 +9,16 @@ import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.state.segment.WriterState;
-import io.epochstore.core.write.command.CachedRows.NameBinding;
 import io.epochstore.runtime.Parallel;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 
-/** The cache entries that one task loads. Only the actions that it returns, and {@link #installFailure}, change them. */
+/** The cached rows that one task loads. Only the actions that it returns, and {@link #installFailure}, change them. */
 record RowLoad(
-        RowCache.Load<Long, SegmentState> segments,
-        RowCache.Load<String, NameBinding> names,
-        RowCache.Load<WriterKey, WriterState> writers) {
+        RowTable.Load<Long, SegmentState> segments,
+        RowTable.Load<String, NameRows.Binding> names,
+        RowTable.Load<WriterKey, WriterState> writers) {
     private static final int MAX_CONCURRENT_ROW_READS = 256;
 
     /**
@@ -37,13 +36,13 @@ record RowLoad(
     private static <K, V> Runnable readRows(
             EpochContext context,
             CommittedState state,
-            RowCache.Load<K, V> load,
+            RowTable.Load<K, V> load,
             BiFunction<Snapshot, List<K>, Map<K, V>> query) {
         try {
-            Map<K, V> rows = state.read(snapshot -> query.apply(snapshot, load.getKeys()));
+            Map<K, V> rows = state.read(snapshot -> query.apply(snapshot, load.keys()));
             return () -> load.install(rows);
         } catch (CorruptObjectException failure) {
-            if (load.entries().size() <= 1) {
+            if (load.keys().size() <= 1) {
                 return () -> load.installFailure(context.damage().toMutationError(failure));
             }
             List<Runnable> actions = Parallel.map(
@@ -62,9 +61,9 @@ record RowLoad(
         writers.installFailure(failure);
     }
 
-    private static Map<String, NameBinding> loadNames(Snapshot snapshot, List<String> names) {
+    private static Map<String, NameRows.Binding> loadNames(Snapshot snapshot, List<String> names) {
         return Maps.transformValues(
                 snapshot.loadSegmentsByName(names),
-                segment -> new NameBinding(segment.getId(), segment.getCreationToken()));
+                segment -> new NameRows.Binding(segment.getId(), segment.getCreationToken()));
     }
 }

@@ -84,12 +84,12 @@ public final class SegmentCommand extends Command<SegmentInfo> {
 
     @Override
     void pinRows(CachedRows rows, long serial) {
-        rows.pinSegment(segmentId, serial);
+        rows.segments.pin(segmentId, serial);
     }
 
     @Override
     SegmentInfo apply(StateMachine machine, long serial) {
-        SegmentState segment = machine.requireSegment(segmentId, serial);
+        SegmentState segment = machine.requireSegment(segmentId);
         segment.checkAccess(getScope());
         SegmentInfo previous = segment.toInfo();
         planOperation.apply(segment).ifPresent(operation -> machine.changeSegment(segment, operation, serial));

@@ -14,12 +14,8 @@ import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
-import io.epochstore.core.state.segment.WriterState;
-import io.epochstore.core.write.command.CachedRows.NameBinding;
 import io.epochstore.core.write.commit.GroupCommit;
-import java.util.Objects;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +36,7 @@ final class StateMachine {
     private final int containerId;
     private final NameVersions nameVersions;
     private final CachedRows rows;
+    private final WriterRows writers;
 
     /** The source of segment ids and writer generations. Sharing it keeps generations unique after a writer is removed. */
     private long nextSerial;
@@ -57,6 +54,7 @@ final class StateMachine {
         this.containerId = containerId;
         this.nameVersions = nameVersions;
         this.rows = rows;
+        this.writers = rows.writers;
     }
 
     DuplicateResolver getDuplicateResolver() {
@@ -73,9 +71,8 @@ final class StateMachine {
         log.advanceCommitTime(counters.lastCommitTimeMillis());
     }
 
-    SegmentState requireSegment(long segmentId, long commandSerial) {
-        return Rejections.requireSegment(
-                segmentId, rows.pinSegment(segmentId, commandSerial).getValue());
+    SegmentState requireSegment(long segmentId) {
+        return rows.segments.requireSegment(segmentId);
     }
 
     /** Returns the id of the new segment, or of the one that an earlier attempt with the same token created. */
@@ -85,8 +82,7 @@ final class StateMachine {
             long creationToken,
             OptionalLong expectedVersion,
             long commandSerial) {
-        RowCache.Entry<String, NameBinding> entry = rows.pinName(name, commandSerial);
-        NameBinding existing = entry.getValue();
+        NameRows.Binding existing = rows.names.findBinding(name).orElse(null);
         if (existing != null) {
             if (creationToken != 0 && existing.creationToken() == creationToken) {
                 return existing.segmentId();
@@ -96,16 +92,17 @@ final class StateMachine {
         expectedVersion.ifPresent(version -> nameVersions.checkVersion(name, version, log.getOpenSlot()));
         long segmentId = Math.multiplyExact(nextSerial++, Format.MAX_CONTAINERS) + containerId;
         var create = new LogOperation.CreateSegment(segmentId, name, retention, creationToken);
-        entry.setValue(new NameBinding(segmentId, creationToken));
-        rows.putSegment(new SegmentState(create), commandSerial);
+        rows.names.put(name, new NameRows.Binding(segmentId, creationToken), commandSerial);
+        rows.segments.put(segmentId, new SegmentState(create), commandSerial);
         log.addOperation(create);
         return segmentId;
     }
 
     void changeSegment(SegmentState segment, LogOperation operation, long commandSerial) {
         segment.apply(operation);
+        rows.segments.put(segment.getId(), segment, commandSerial);
         if (segment.isDeleted()) {
-            rows.removeName(segment.getName(), commandSerial);
+            rows.names.put(segment.getName(), null, commandSerial);
             nameVersions.recordDeletion(segment.getName(), log.getOpenSlot());
         }
         log.addOperation(operation);
@@ -114,40 +111,37 @@ final class StateMachine {
     /** Succeeds on a sealed segment too, so that a restarted client can learn which of its appends were applied. */
     OpenedWriter openWriter(WriterOpening opening, long openToken, NameScope scope, long commandSerial) {
         WriterKey key = opening.key();
-        SegmentState segment = requireSegment(key.segmentId(), commandSerial);
-        segment.checkAccess(scope);
-        RowCache.Entry<WriterKey, WriterState> entry = rows.pinWriter(key, commandSerial);
-        WriterState writer = Objects.requireNonNullElseGet(entry.getValue(), WriterState::new);
-        if (openToken != 0 && openToken == writer.getOpenToken()) {
-            return new OpenedWriter(writer.getGeneration(), writer.getLastSequence());
+        rows.segments.requireRow(key.segmentId(), scope);
+        int writer = writers.findOrInsertRow(key);
+        long generation = writers.exists(writer) ? writers.getGeneration(writer) : 0;
+        if (openToken != 0 && openToken == writers.getOpenToken(writer)) {
+            return new OpenedWriter(generation, writers.getLastSequence(writer));
         }
-        long expectedGeneration = opening.expectedGeneration().orElse(writer.getGeneration());
-        if (expectedGeneration != writer.getGeneration()) {
-            throw Rejections.newVersionMismatch("writer " + key.writerId(), expectedGeneration, writer.getGeneration());
+        long expectedGeneration = opening.expectedGeneration().orElse(generation);
+        if (expectedGeneration != generation) {
+            throw Rejections.newVersionMismatch("writer " + key.writerId(), expectedGeneration, generation);
         }
         var open = new LogOperation.OpenWriter(
-                segment.getId(), key.writerId(), nextSerial++, writer.getLastSequence(), openToken);
-        writer.applyOpen(open);
-        entry.setValue(writer);
+                key.segmentId(), key.writerId(), nextSerial++, writers.getLastSequence(writer), openToken);
+        writers.applyOpen(writer, open, commandSerial);
         log.addOperation(open);
         return new OpenedWriter(open.generation(), open.lastSequence());
     }
 
     /** Returns false if the writer has no row, as after an earlier attempt. */
     boolean removeWriter(WriterKey key, long generation, NameScope scope, long commandSerial) {
-        requireSegment(key.segmentId(), commandSerial).checkAccess(scope);
-        RowCache.Entry<WriterKey, WriterState> entry = rows.pinWriter(key, commandSerial);
-        WriterState writer = entry.getValue();
-        if (writer == null) {
+        rows.segments.requireRow(key.segmentId(), scope);
+        int writer = writers.findOrInsertRow(key);
+        if (!writers.exists(writer)) {
             return false;
         }
-        if (generation != writer.getGeneration()) {
+        if (generation != writers.getGeneration(writer)) {
             throw new ContainerException(
                     ErrorCode.WRITER_FENCED,
                     "writer %s is not removed: generation is %d, but the current one is %d"
-                            .formatted(key.writerId(), generation, writer.getGeneration()));
+                            .formatted(key.writerId(), generation, writers.getGeneration(writer)));
         }
-        entry.setValue(null);
+        writers.put(key, null, commandSerial);
         log.addOperation(new LogOperation.RemoveWriter(key.segmentId(), key.writerId()));
         return true;
     }
@@ -157,30 +151,25 @@ final class StateMachine {
      * fenced process cannot mistake its successor's append for its own. Deduplication precedes the other checks, so that
      * a retry succeeds.
      */
-    long append(AppendColumns appends, int index, int payloadPosition, NameScope scope, long commandSerial) {
-        SegmentState segment = requireSegment(appends.getSegmentId(index), commandSerial);
-        segment.checkAccess(scope);
-        WriterKey key = appends.getWriterKey(index);
-        WriterState writerRow = rows.pinWriter(key, commandSerial).getValue();
+    long append(AppendColumns appends, int index, int payloadPosition, NameScope scope) {
+        int segment = rows.segments.requireRow(appends.getSegmentId(index), scope);
+        int writer = writers.findWriter(appends, index);
+        checkAcknowledgedSequence(appends, index, writer);
+        checkGeneration(appends, index, writer);
         long sequence = appends.getSequence(index);
-        checkAcknowledgedSequence(appends, index, writerRow);
-        WriterState writer = AppendRejections.requireGeneration(key, appends.getGeneration(index), sequence, writerRow);
-        if (sequence < writer.getFirstRetryableSequence()) {
-            throw AppendRejections.newTooOld(key, sequence);
+        long lastSequence = writers.getLastSequence(writer);
+        if (sequence < writers.getFirstRetryableSequence(writer)) {
+            throw AppendRejections.newTooOld(appends.getWriterKey(index), sequence);
         }
-        if (sequence <= writer.getLastSequence()) {
+        if (sequence <= lastSequence) {
             return DUPLICATE;
         }
-        if (sequence != writer.getLastSequence() + 1) {
+        if (sequence != lastSequence + 1) {
             throw newRejection(
-                    ErrorCode.SEQUENCE_GAP,
-                    appends,
-                    index,
-                    "the last applied sequence is " + writer.getLastSequence(),
-                    0);
+                    ErrorCode.SEQUENCE_GAP, appends, index, "the last applied sequence is " + lastSequence, 0);
         }
-        long offset = segment.getLength();
-        if (segment.isSealed()) {
+        long offset = rows.segments.getLength(segment);
+        if (!rows.segments.isOpen(segment)) {
             throw newRejection(
                     ErrorCode.SEGMENT_SEALED, appends, index, "the segment is sealed at length " + offset, offset);
         }
@@ -190,19 +179,29 @@ final class StateMachine {
             throw newRejection(ErrorCode.OFFSET_MISMATCH, appends, index, reason, offset);
         }
 
-        segment.appendBytes(offset, appends.getLength(index));
-        writer.applyAppend(appends.getGeneration(index), sequence, appends.getAcknowledgedSequence(index));
+        rows.segments.setLength(segment, offset + appends.getLength(index));
+        writers.applyAppend(writer, sequence, appends.getAcknowledgedSequence(index));
         log.addAppend(appends, index, payloadPosition, offset);
         return offset;
+    }
+
+    private void checkGeneration(AppendColumns appends, int index, int writer) {
+        if (!writers.exists(writer) || appends.getGeneration(index) != writers.getGeneration(writer)) {
+            throw AppendRejections.newWrongGeneration(
+                    appends.getWriterKey(index),
+                    appends.getGeneration(index),
+                    appends.getSequence(index),
+                    writers.getGeneration(writer));
+        }
     }
 
     /**
      * A client's acknowledged sequence is the only evidence that the store has lost the last chunks of an unsealed log.
      * It proves nothing if the client's generation is fenced, or can have been removed.
      */
-    private void checkAcknowledgedSequence(AppendColumns appends, int index, @Nullable WriterState writer) {
-        long storedSequence = writer == null ? 0 : writer.getLastSequence();
-        long minGeneration = writer == null ? nextSerial : writer.getGeneration();
+    private void checkAcknowledgedSequence(AppendColumns appends, int index, int writer) {
+        long minGeneration = writers.exists(writer) ? writers.getGeneration(writer) : nextSerial;
+        long storedSequence = writers.getLastSequence(writer);
         long acknowledgedSequence = appends.getAcknowledgedSequence(index);
         if (acknowledgedSequence > storedSequence && appends.getGeneration(index) >= minGeneration) {
             String reason =

@@ -1,0 +1,96 @@
+package io.epochstore.core.write.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Maps;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class RowTableTest {
+    private static final List<String> KEYS = List.of("a", "b", "c");
+    private static final NameRows.Binding BINDING = new NameRows.Binding(1, 2);
+
+    private NameRows rows = new NameRows(2, 1);
+
+    @Test
+    void evictsTheOldestRowThatWasNotUsedAgain() {
+        loadRows(KEYS, 1);
+        loadRows(List.of("a"), 2);
+        rows.evict(Long.MAX_VALUE, 2);
+        assertThat(loadRows(KEYS, 3)).containsExactly("b");
+    }
+
+    @Test
+    void keepsTheRowsOfUncommittedCommands() {
+        loadRows(KEYS, 1);
+        loadRows(KEYS, 2);
+        rows.evict(Long.MAX_VALUE, 1);
+        rows.evict(Long.MAX_VALUE, 1);
+        assertThat(loadRows(KEYS, 3)).isEmpty();
+    }
+
+    @Test
+    void evictsDownToTheSizeLimit() {
+        loadRows(KEYS, 1);
+        rows.evict(RowTable.ROW_BYTES * 3 / 2, 1);
+        assertThat(rows.getSizeBytes()).isEqualTo(RowTable.ROW_BYTES);
+        assertThat(loadRows(KEYS, 2)).containsExactly("a", "b");
+    }
+
+    @Test
+    void unreadableRowIsLoadedAgainByAPinButNotByAPut() {
+        rows.pin("pinned", 1);
+        rows.pin("put", 1);
+        var failure = new ContainerException(ErrorCode.UNAVAILABLE, "injected");
+        rows.takeUnloaded().installFailure(failure);
+        assertThatThrownBy(() -> rows.findBinding("pinned")).isSameAs(failure);
+
+        rows.pin("pinned", 2);
+        rows.put("put", BINDING, 2);
+        assertThat(rows.takeUnloaded().keys()).containsExactly("pinned");
+    }
+
+    @Test
+    void loadDoesNotOverwriteALaterValue() {
+        rows.pin("a", 2);
+        rows.put("a", null, 1);
+        rows.takeUnloaded().install(Map.of("a", BINDING));
+        assertThat(rows.findBinding("a")).isEmpty();
+    }
+
+    @Test
+    void pinnedRowsSurviveGrowthEvictionAndShrinking() {
+        var random = new SplittableRandom(1);
+        rows = new NameRows(Integer.MAX_VALUE, random.nextLong());
+        Map<String, NameRows.Binding> pinned = new HashMap<>();
+        for (long serial = 1; serial <= 300; serial++) {
+            for (int count = random.nextInt(1 << random.nextInt(10)); count > 0; count--) {
+                String name = "name-" + random.nextInt(2000);
+                pinned.put(name, new NameRows.Binding(serial, random.nextLong()));
+                rows.put(name, pinned.get(name), serial);
+            }
+            long committedSerial = serial - 1;
+            pinned.values().removeIf(binding -> binding.segmentId() <= committedSerial);
+            long maxSizeBytes = random.nextLong(300) * RowTable.ROW_BYTES;
+            rows.evict(maxSizeBytes, committedSerial);
+
+            pinned.forEach((name, binding) -> assertThat(rows.findBinding(name)).contains(binding));
+        }
+        rows.evict(0, Long.MAX_VALUE);
+        assertThat(rows.getSizeBytes()).isZero();
+    }
+
+    /** Pins {@code keys}, and returns those that were not cached. */
+    private List<String> loadRows(List<String> keys, long commandSerial) {
+        keys.forEach(key -> rows.pin(key, commandSerial));
+        RowTable.Load<String, NameRows.Binding> load = rows.takeUnloaded();
+        load.install(Maps.toMap(keys, _ -> BINDING));
+        return load.keys();
+    }
+}
