@@ -1,5 +1,7 @@
 package io.epochstore.core.format.layout;
 
+import java.util.concurrent.CompletableFuture;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ObjectStore;
@@ -23,6 +25,7 @@ public record ContainerStore(
     /** The store has just confirmed the object, and a failure stops the epoch, so this outlasts a restart of the store. */
     private static final Duration CREATED_OBJECT_TIMEOUT = Duration.ofMinutes(2);
 
+    private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(500);
     private static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
     private static final String FOREIGN_CONTENT_DETAIL = "it exists with content that this owner did not write";
 
@@ -44,6 +47,21 @@ public record ContainerStore(
     /** Creates {@code key} with {@code content}, unless it exists. Blocks. */
     public CreateResult createObject(ChunkKey key, byte[] content) {
         return objects.create(key.format(), Unpooled.wrappedBuffer(content));
+    }
+
+    /**
+     * Like {@link #createObject}, for a chunk that its owner can write again under another key.
+     *
+     * @throws UploadAbandonedException if the upload stalls in an unhealthy bucket, and there is a healthy one
+     */
+    public CreateResult createChunk(ChunkKey key, byte[] content, Scheduler scheduler) {
+        CompletableFuture<CreateResult> upload = objects.createAsync(key.format(), Unpooled.wrappedBuffer(content), scheduler);
+        while (!scheduler.awaitCompletion(upload, STALL_CHECK_INTERVAL)) {
+            if (buckets.hasBetterAlternative(buckets.locate(key.format())) && upload.cancel(false)) {
+                throw new UploadAbandonedException(key);
+            }
+        }
+        return scheduler.await(upload);
     }
 
     /** Returns the store's time, or that of {@code nodeClock} before the first response. Never a basis for expiry. */

@@ -189,7 +189,7 @@ public final class TableStore {
 
     private TableChunkDescriptor uploadChunk(EncodedChunk chunk) {
         TableKey key = chunk.descriptor().key();
-        if (store.createObject(key, chunk.bytes()) == CreateResult.ALREADY_EXISTS) {
+        if (store.createChunk(key, chunk.bytes(), scheduler) == CreateResult.ALREADY_EXISTS) {
             store.verifyExistingObject(key, ByteRange.all(), stored -> {
                 boolean matches = Arrays.equals(stored, chunk.bytes());
                 if (!matches) {

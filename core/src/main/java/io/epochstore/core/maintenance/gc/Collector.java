@@ -1,5 +1,7 @@
 package io.epochstore.core.maintenance.gc;
 
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.metadata.Counter;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A mark is collected only once another journal record follows the one that made it. A successor cannot detect the
  * loss of the last record, and then references the chunks that this record marked.
  *
- * <p>After a failure, it records the confirmed deletions and backs off.
+ * <p>After a failure, it records the confirmed deletions and backs off. Marks in an unreachable bucket wait for it.
  */
 public final class Collector {
     /** Ends {@link #collectAll} on a container whose appends keep producing garbage. */
@@ -107,14 +109,19 @@ public final class Collector {
     private void collectCurrentJournalMarks() {
         List<GarbageRange> ranges = context.host().getDurableVersion().journal().garbage();
         collectWhile(
-                version -> ranges.stream().flatMap(GarbageRange::streamKeys).anyMatch(version.journal()::isMarked));
+                version -> ranges.stream().flatMap(GarbageRange::streamKeys).filter(this::isReachable).anyMatch(version.journal()::isMarked));
     }
 
     private void collectCurrentTableMarks() {
         long endSequence =
                 context.host().readDurable(version -> version.metadata().getCounter(Counter.GARBAGE_TAIL));
         collectWhile(
-                version -> version.metadata().scanGarbage().limit(1).anyMatch(row -> row.sequence() < endSequence));
+                version -> version.metadata().scanGarbage().takeWhile(row -> row.sequence() < endSequence).anyMatch(row -> isReachable(row.key())));
+    }
+
+    private boolean isReachable(ChunkKey key) {
+        BucketDirectory buckets = context.store().buckets();
+        return buckets.isReachable(buckets.locate(key.format()));
     }
 
     private void collectWhile(Predicate<DurableVersion> hasMarks) {
@@ -150,7 +157,10 @@ public final class Collector {
         int maxJournalKeys = Math.max(settings.batchSize(), ObjectStore.MAX_DELETE_KEYS);
         DeletionBatch batch = context.host()
                 .readDurable(version ->
-                        DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, settings.batchSize()));
+                        DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, settings.batchSize(), this::isReachable));
+        if (batch.isEmpty() && nextSequence == 0) {
+            return BatchResult.EMPTY;
+        }
         confirmMarks(batch.version());
         boolean hasMoreRows = batch.rows().size() == settings.batchSize();
         DeletionOutcome outcome = DeletionOutcome.deleteKeys(context, batch.formatKeys());

@@ -1,5 +1,6 @@
 package io.epochstore.core.maintenance.gc;
 
+import java.util.function.Predicate;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
@@ -18,15 +19,16 @@ import java.util.stream.Stream;
  * @param rows chunks that the tables mark
  */
 record DeletionBatch(DurableVersion version, List<ChunkKey> journalKeys, List<GarbageRow> rows) {
-    /** Reads the journal's oldest marks, and those in the tables from {@code firstSequence} on. Blocks. */
-    static DeletionBatch readMarks(DurableVersion version, int maxJournalKeys, long firstSequence, int maxRows) {
+    /** Reads the journal's oldest marks, and those in the tables from {@code firstSequence} on, that are {@code isDeletable}. Blocks. */
+    static DeletionBatch readMarks(DurableVersion version, int maxJournalKeys, long firstSequence, int maxRows, Predicate<ChunkKey> isDeletable) {
         return new DeletionBatch(
                 version,
                 version.journal().garbage().stream()
-                        .flatMap(GarbageRange::streamKeys)
+                        .filter(range -> range.firstKey().bucket() == ChunkKey.HASHED || isDeletable.test(range.firstKey()))
+.flatMap(GarbageRange::streamKeys).filter(isDeletable)
                         .limit(maxJournalKeys)
                         .toList(),
-                version.metadata().scanGarbage(firstSequence).limit(maxRows).toList());
+                version.metadata().scanGarbage(firstSequence).filter(row -> isDeletable.test(row.key())).limit(maxRows).toList());
     }
 
     boolean isEmpty() {

@@ -1,5 +1,6 @@
 package io.epochstore.core.write.checkpoint;
 
+import io.epochstore.core.format.layout.UploadAbandonedException;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
@@ -174,11 +175,21 @@ public final class Publisher implements AutoCloseable {
     private void publish(Batch batch, @Nullable MergeResult merge) {
         List<TableKey> takenKeys = new ArrayList<>();
         List<JournalEdit> edits = context.retryUntilReadable(
-                () -> prepareEdits(batch, merge, takenKeys), failure -> publicationFailure = failure);
+                () -> prepareEditsInHealthyBuckets(batch, merge, takenKeys), failure -> publicationFailure = failure);
         publicationFailure = null;
         versions.commitEdits(edits);
         if (merge != null) {
             tableStore.evictChunks(merge.inputs());
+        }
+    }
+
+    private List<JournalEdit> prepareEditsInHealthyBuckets(Batch batch, @Nullable MergeResult merge, List<TableKey> takenKeys) {
+        while (true) {
+            try {
+                return prepareEdits(batch, merge, takenKeys);
+            } catch (UploadAbandonedException _) {
+                // The next attempt takes keys in other buckets.
+            }
         }
     }
 

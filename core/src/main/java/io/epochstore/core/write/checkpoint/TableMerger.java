@@ -1,5 +1,6 @@
 package io.epochstore.core.write.checkpoint;
 
+import io.epochstore.core.format.layout.UploadAbandonedException;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 record TableMerger(EpochContext context, TableStore tableStore, VersionSet versions, MemoryBudget tableBudget) {
     record MergeResult(List<TableKey> inputs, List<JournalEdit> edits) {}
 
-    /** Records intents, writes the outputs of {@code plan}, and returns what publishes them, or abandons them if an input is damaged. Blocks. */
+    /** Records intents, writes the outputs of {@code plan}, and returns what publishes them, or abandons them if an input is damaged or an upload stalls. Blocks. */
     MergeResult mergeTables(MergePlan plan) {
         List<TableKey> keys = Stream.generate(versions::allocateTableKey)
                 .limit(plan.maxOutputCount())
@@ -25,7 +26,7 @@ record TableMerger(EpochContext context, TableStore tableStore, VersionSet versi
         List<TableChunkDescriptor> outputs;
         try {
             outputs = context.rereadOnFailure(() -> mergeWithinBudget(plan, keys));
-        } catch (CorruptObjectException _) {
+        } catch (CorruptObjectException | UploadAbandonedException _) {
             return new MergeResult(
                     List.of(),
                     keys.stream()
