@@ -1,6 +1,7 @@
 package io.epochstore.core.bucket;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.core.bucket.RequestTracker.Summary;
@@ -17,12 +18,9 @@ import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -52,9 +50,9 @@ final class MonitoredBucket extends ForwardingObjectStore {
     private final RequestTracker createTracker = new RequestTracker();
     private final AtomicInteger probeCount = new AtomicInteger();
 
-    /** The key of each create in flight. */
+    /** The creates in flight, by key. */
     @GuardedBy("itself")
-    private final Map<CompletableFuture<?>, String> createKeys = new LinkedHashMap<>();
+    private final ListMultimap<String, CompletableFuture<?>> uploads = ArrayListMultimap.create();
 
     private volatile BucketStatus status = new BucketStatus(0, 0, 0, 0, false);
 
@@ -97,7 +95,7 @@ final class MonitoredBucket extends ForwardingObjectStore {
         return new Latency(readMillis, Longs.max(readMillis, creates.medianMillis(), creates.latestMillis()));
     }
 
-    /** Updates the status, and returns whether this bucket is about to count as slow. */
+    /** Updates the status, and returns whether a verdict on this bucket needs current measurements of its peers. */
     boolean compareToPeers(Latency peers) {
         boolean exceedsPeers = reads.medianMillis() > Math.max(MIN_SLOW_MILLIS, SLOW_FACTOR * peers.readMillis())
                 || creates.medianMillis() > Math.max(MIN_SLOW_MILLIS, SLOW_FACTOR * peers.createMillis());
@@ -112,7 +110,7 @@ final class MonitoredBucket extends ForwardingObjectStore {
                 Math.min(reads.ticksSinceResponse(), creates.ticksSinceResponse()),
                 Math.max(reads.ticksSinceResponse(), creates.ticksSinceResponse()),
                 slow);
-        return exceedsPeers && !slow;
+        return (exceedsPeers && !slow) || getStalledTicks() == BucketStatus.UNREACHABLE_TICKS;
     }
 
     /**
@@ -142,12 +140,12 @@ final class MonitoredBucket extends ForwardingObjectStore {
     public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
         int sizeBytes = content.readableBytes();
         CompletableFuture<CreateResult> request = delegate.createAsync(key, content, scheduler);
-        synchronized (createKeys) {
-            createKeys.put(request, key);
+        synchronized (uploads) {
+            uploads.put(key, request);
         }
         Futures.addListener(request, () -> {
-            synchronized (createKeys) {
-                createKeys.remove(request);
+            synchronized (uploads) {
+                uploads.get(key).removeIf(CompletableFuture::isDone);
             }
         });
         return trackAsync(createTracker, request, _ -> sizeBytes);
@@ -156,13 +154,16 @@ final class MonitoredBucket extends ForwardingObjectStore {
     /** Waits for this process's creates of {@code keys}, since an abandoned upload that ends later leaves an orphan. */
     @Override
     public DeleteResult delete(List<String> keys) {
-        Set<String> deleted = new HashSet<>(keys);
-        CompletableFuture<?>[] unfinished;
-        synchronized (createKeys) {
-            unfinished =
-                    Maps.filterValues(createKeys, deleted::contains).keySet().toArray(CompletableFuture<?>[]::new);
+        List<CompletableFuture<?>> unfinished = new ArrayList<>();
+        synchronized (uploads) {
+            for (String key : keys) {
+                unfinished.addAll(uploads.get(key));
+            }
         }
-        environment.scheduler().awaitCompletion(CompletableFuture.allOf(unfinished), MAX_DELETE_DELAY);
+        environment
+                .scheduler()
+                .awaitCompletion(
+                        CompletableFuture.allOf(unfinished.toArray(CompletableFuture<?>[]::new)), MAX_DELETE_DELAY);
         return delegate.delete(keys);
     }
 

@@ -171,6 +171,17 @@ public final class MonitoredBuckets implements BucketDirectory {
         return status.isReachable() && !status.slow() && getEntry(bucket).isVerified() && !record.isRetired(bucket);
     }
 
+    /** All buckets may be down, so an alternative to an unreachable one must have answered during its stall. */
+    @Override
+    public boolean hasBetterAlternative(int bucket) {
+        BucketStatus status = getStatus(bucket);
+        return !isHealthy(bucket)
+                && record.listActive(Role.CHUNK).stream()
+                        .anyMatch(index -> isHealthy(index)
+                                && (status.isReachable()
+                                        || getStatus(index).ticksSinceReadOrCreate() < status.stalledTicks() / 2));
+    }
+
     /** Returns the status of {@code bucket} at the last tick. */
     public BucketStatus getStatus(int bucket) {
         return getEntry(bucket).monitor().getStatus();
@@ -206,7 +217,7 @@ public final class MonitoredBuckets implements BucketDirectory {
         }
     }
 
-    /** Compares each of {@code peers} to their lower quartile, and returns whether one is about to count as slow. */
+    /** Compares each of {@code peers} to their lower quartile, and returns whether all must be probed. */
     private boolean updateStatuses(List<Integer> peers) {
         List<Latency> latencies = peers.stream()
                 .map(index -> getEntry(index).monitor().sampleLatency())

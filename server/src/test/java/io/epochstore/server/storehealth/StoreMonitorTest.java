@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.epochstore.core.bucket.BucketConnector;
+import io.epochstore.core.bucket.BucketEditor;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -17,8 +20,10 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -84,6 +89,32 @@ class StoreMonitorTest {
             }
             assertThat(tickCount)
                     .isEqualTo(otherBucketAnswers ? StoreMonitor.PARTIAL_STALL_TICKS : StoreMonitor.UNREACHABLE_TICKS);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void nodeNeedsOnlyAMajorityOfTheLogBuckets(int lostCount) {
+        new Simulation(1).run(environment -> {
+            Map<String, InMemoryObjectStore> buckets = new HashMap<>();
+            BucketConnector connector = uri ->
+                    new ForwardingObjectStore(buckets.computeIfAbsent(uri, _ -> new InMemoryObjectStore(() -> 0))) {
+                        @Override
+                        public String getName() {
+                            return uri;
+                        }
+                    };
+            List<ObjectStore> formatBuckets = List.of(connector.openBucket("format"));
+            List<String> logBuckets = List.of("a", "b", "c");
+            ClusterRecord cluster = ClusterRecord.format(formatBuckets, List.of("format"), 1, environment.random());
+            new BucketEditor(cluster, formatBuckets, connector, environment)
+                    .changeBuckets(BucketRecord.Role.LOG, logBuckets, List.of());
+            logBuckets.subList(0, lostCount).forEach(buckets::remove);
+            var monitor = new StoreMonitor(cluster, formatBuckets, connector, environment, new SimpleMeterRegistry());
+            monitor.getBuckets().loadRecord();
+
+            assertThat(runTicks(monitor, environment.scheduler(), true))
+                    .endsWith(lostCount == 1 ? StoreHealth.VERIFIED : StoreHealth.UNREACHABLE);
         });
     }
 

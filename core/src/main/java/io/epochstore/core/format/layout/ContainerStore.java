@@ -1,17 +1,17 @@
 package io.epochstore.core.format.layout;
 
-import java.util.concurrent.CompletableFuture;
-import io.epochstore.runtime.Scheduler;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Clock;
+import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -55,7 +55,8 @@ public record ContainerStore(
      * @throws UploadAbandonedException if the upload stalls in an unhealthy bucket, and there is a healthy one
      */
     public CreateResult createChunk(ChunkKey key, byte[] content, Scheduler scheduler) {
-        CompletableFuture<CreateResult> upload = objects.createAsync(key.format(), Unpooled.wrappedBuffer(content), scheduler);
+        CompletableFuture<CreateResult> upload =
+                objects.createAsync(key.format(), Unpooled.wrappedBuffer(content), scheduler);
         while (!scheduler.awaitCompletion(upload, STALL_CHECK_INTERVAL)) {
             if (buckets.hasBetterAlternative(buckets.locate(key.format())) && upload.cancel(false)) {
                 throw new UploadAbandonedException(key);

@@ -1,9 +1,9 @@
 package io.epochstore.core.maintenance.gc;
 
-import io.epochstore.core.format.layout.BucketDirectory;
-import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
@@ -108,15 +108,19 @@ public final class Collector {
 
     private void collectCurrentJournalMarks() {
         List<GarbageRange> ranges = context.host().getDurableVersion().journal().garbage();
-        collectWhile(
-                version -> ranges.stream().flatMap(GarbageRange::streamKeys).filter(this::isReachable).anyMatch(version.journal()::isMarked));
+        collectWhile(version -> ranges.stream()
+                .flatMap(GarbageRange::streamKeys)
+                .filter(this::isReachable)
+                .anyMatch(version.journal()::isMarked));
     }
 
     private void collectCurrentTableMarks() {
         long endSequence =
                 context.host().readDurable(version -> version.metadata().getCounter(Counter.GARBAGE_TAIL));
-        collectWhile(
-                version -> version.metadata().scanGarbage().takeWhile(row -> row.sequence() < endSequence).anyMatch(row -> isReachable(row.key())));
+        collectWhile(version -> version.metadata()
+                .scanGarbage()
+                .takeWhile(row -> row.sequence() < endSequence)
+                .anyMatch(row -> isReachable(row.key())));
     }
 
     private boolean isReachable(ChunkKey key) {
@@ -156,8 +160,8 @@ public final class Collector {
         // Recording a batch adds journal records and table chunks, with which a small limit would never catch up.
         int maxJournalKeys = Math.max(settings.batchSize(), ObjectStore.MAX_DELETE_KEYS);
         DeletionBatch batch = context.host()
-                .readDurable(version ->
-                        DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, settings.batchSize(), this::isReachable));
+                .readDurable(version -> DeletionBatch.readMarks(
+                        version, maxJournalKeys, nextSequence, settings.batchSize(), this::isReachable));
         if (batch.isEmpty() && nextSequence == 0) {
             return BatchResult.EMPTY;
         }

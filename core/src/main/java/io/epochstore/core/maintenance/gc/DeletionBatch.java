@@ -1,6 +1,5 @@
 package io.epochstore.core.maintenance.gc;
 
-import java.util.function.Predicate;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
@@ -9,6 +8,7 @@ import io.epochstore.core.write.checkpoint.DurableVersion;
 import io.epochstore.core.write.checkpoint.Transaction;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -20,15 +20,26 @@ import java.util.stream.Stream;
  */
 record DeletionBatch(DurableVersion version, List<ChunkKey> journalKeys, List<GarbageRow> rows) {
     /** Reads the journal's oldest marks, and those in the tables from {@code firstSequence} on, that are {@code isDeletable}. Blocks. */
-    static DeletionBatch readMarks(DurableVersion version, int maxJournalKeys, long firstSequence, int maxRows, Predicate<ChunkKey> isDeletable) {
+    static DeletionBatch readMarks(
+            DurableVersion version,
+            int maxJournalKeys,
+            long firstSequence,
+            int maxRows,
+            Predicate<ChunkKey> isDeletable) {
         return new DeletionBatch(
                 version,
                 version.journal().garbage().stream()
-                        .filter(range -> range.firstKey().bucket() == ChunkKey.HASHED || isDeletable.test(range.firstKey()))
-.flatMap(GarbageRange::streamKeys).filter(isDeletable)
+                        .filter(range ->
+                                range.firstKey().bucket() == ChunkKey.HASHED || isDeletable.test(range.firstKey()))
+                        .flatMap(GarbageRange::streamKeys)
+                        .filter(isDeletable)
                         .limit(maxJournalKeys)
                         .toList(),
-                version.metadata().scanGarbage(firstSequence).filter(row -> isDeletable.test(row.key())).limit(maxRows).toList());
+                version.metadata()
+                        .scanGarbage(firstSequence)
+                        .filter(row -> isDeletable.test(row.key()))
+                        .limit(maxRows)
+                        .toList());
     }
 
     boolean isEmpty() {

@@ -1,12 +1,12 @@
 package io.epochstore.core.write.checkpoint;
 
-import io.epochstore.core.format.layout.UploadAbandonedException;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.layout.UploadAbandonedException;
 import io.epochstore.core.format.table.MergePlan;
 import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.state.epoch.EpochContext;
@@ -183,7 +183,8 @@ public final class Publisher implements AutoCloseable {
         }
     }
 
-    private List<JournalEdit> prepareEditsInHealthyBuckets(Batch batch, @Nullable MergeResult merge, List<TableKey> takenKeys) {
+    private List<JournalEdit> prepareEditsInHealthyBuckets(
+            Batch batch, @Nullable MergeResult merge, List<TableKey> takenKeys) {
         while (true) {
             try {
                 return prepareEdits(batch, merge, takenKeys);

@@ -1,11 +1,11 @@
 package io.epochstore.core.write.checkpoint;
 
-import io.epochstore.core.format.layout.UploadAbandonedException;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.layout.UploadAbandonedException;
 import io.epochstore.core.format.table.MergePlan;
 import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.state.epoch.EpochContext;

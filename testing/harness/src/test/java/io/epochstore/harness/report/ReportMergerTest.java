@@ -36,11 +36,13 @@ class ReportMergerTest {
 
     private final Violations violations = new Violations();
     private final List<Takeover> takeovers = new ArrayList<>(List.of(createTakeover(0, 22), createTakeover(1, 60)));
+    private final List<FaultEvent> faults =
+            new ArrayList<>(List.of(new FaultEvent(FaultType.KILL, Interval.ofSeconds(toMicros(20), 30), List.of(0))));
     private final ClusterResult cluster = new ClusterResult(
             Workloads.createWorkload("'faults': [{'type': 'kill'}]"),
             WINDOW,
             toMicros(110),
-            List.of(new FaultEvent(FaultType.KILL, Interval.ofSeconds(toMicros(20), 30), List.of(0))),
+            faults,
             takeovers,
             List.of(2L, 2L),
             new GarbageSummary(null, 0, 0),
@@ -76,6 +78,25 @@ class ReportMergerTest {
 
         assertFigure(report, "plannedStallP99Ms", 400);
         assertFigure(report, "crashStallMaxMs", 2400);
+    }
+
+    @Test
+    void moveThatACrashOverlapsHasNoPlannedStall() {
+        takeovers.add(new Takeover(0, 3, "node-2", toMicros(21.9), toMicros(22.4), 9, 0, true));
+        Report report = mergeShards(List.of(createShard(0, 0, Map.of(22.1, 0.7)), createShard(1, 0, Map.of())));
+
+        assertThat(report.fields()).containsEntry("plannedStallP99Ms", null);
+        assertFigure(report, "crashStallMaxMs", 700);
+    }
+
+    @Test
+    void bucketSlowdownAndItsHandoffsLeaveOutOnlyItsFirstTenSeconds() {
+        faults.add(new FaultEvent(FaultType.BUCKET_SLOWDOWN, Interval.ofSeconds(toMicros(70), 25), List.of(0, 1)));
+        takeovers.add(new Takeover(0, 3, "node-1", toMicros(77), toMicros(79), 9, 0, true));
+        Report report =
+                mergeShards(List.of(createShard(0, 0, Map.of(77.0, 2.0, 81.0, 0.6)), createShard(1, 0, Map.of())));
+
+        assertFigure(report, "steadyAckP99Ms", 600);
     }
 
     @Test

@@ -69,6 +69,9 @@ class WorkloadParserTest {
             appendSizes      | [{"bytes": 16777217, "weight": 1}] | appendSizes[0]: bytes must be between 1 and 16777216
             appendSizes      | []                                 | appendSizes must be given
             storeProfile     | gcs                                | storeProfile: unknown latency profile 'gcs'
+            logBuckets       | 2                                  | logBuckets must be 0, 1 or 3
+            faults           | [{"type": "log-bucket-outage"}]    | faults[0].count must be between 1 and 0
+            payloadFile      | smoke.json                         | smoke.json as a gzip file
             """)
     void errorNamesTheField(String field, String value, String expectedMessage) {
         assertThatThrownBy(() -> WorkloadParser.parseFile(WORKLOADS.resolve("smoke.json"), Map.of(field, value)))

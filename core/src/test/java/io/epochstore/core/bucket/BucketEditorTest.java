@@ -1,0 +1,98 @@
+package io.epochstore.core.bucket;
+
+import static io.epochstore.core.bucket.BucketFixture.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.BucketRecord.Role;
+import io.epochstore.core.format.layout.BucketRecords;
+import io.epochstore.runtime.Parallel;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BucketEditorTest {
+    @Test
+    void concurrentAndRepeatedChangesAddEachBucketOnce() {
+        runScenario(2, fixture -> {
+            Parallel.forEach(
+                    fixture.scheduler,
+                    "add",
+                    4,
+                    List.of("a", "b", "c", "a"),
+                    uri -> fixture.editor.changeBuckets(Role.CHUNK, List.of(uri), List.of()));
+
+            assertThat(fixture.editor.readRecord().addedBuckets())
+                    .extracting(BucketRecord.AddedBucket::uri)
+                    .containsExactlyInAnyOrder("a", "b", "c");
+            assertThat(fixture.startNode().findUnusableBuckets(Duration.ofSeconds(5)))
+                    .isEmpty();
+        });
+    }
+
+    @Test
+    void invalidChangesAreRefusedAndStoreNoRecord() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.LOG, List.of("a", "b", "c"), List.of());
+            fixture.editor.changeBuckets(Role.CHUNK, List.of("chunks"), List.of());
+            BucketRecord expected = fixture.editor.changeBuckets(Role.LOG, List.of("d"), List.of(1));
+            assertThat(expected.listActive(Role.LOG)).containsExactly(2, 3, 5);
+            fixture.copyBucket("b", "copy");
+            fixture.getObjects("used").put("photo", new byte[1]);
+            fixture.getObjects("a").clear();
+
+            assertRefused(fixture, Role.LOG, List.of("e"), List.of(), "would leave 4");
+            assertRefused(fixture, Role.LOG, List.of(), List.of(2), "would leave 2");
+            assertRefused(fixture, Role.LOG, List.of(), List.of(0), "format bucket");
+            assertRefused(fixture, Role.LOG, List.of(), List.of(4), "holds chunks");
+            assertRefused(fixture, Role.LOG, List.of(), List.of(6), "no bucket 6");
+            assertRefused(fixture, Role.LOG, List.of("a"), List.of(2), "has been retired");
+            assertRefused(fixture, Role.CHUNK, List.of("b"), List.of(), "already a log bucket");
+            assertRefused(fixture, Role.CHUNK, List.of("copy"), List.of(), "or a copy");
+            assertRefused(fixture, Role.CHUNK, List.of("used"), List.of(), "not empty");
+            assertRefused(fixture, Role.CHUNK, List.of("format0"), List.of(), "already belongs");
+            assertThatThrownBy(() -> fixture.editor.completeRetirement(2)).hasMessageContaining("active");
+            assertThatThrownBy(() -> fixture.editor.relocateBucket(2, "copy")).hasMessageContaining("may be using");
+            assertThat(fixture.editor.readRecord()).isEqualTo(expected);
+        });
+    }
+
+    @Test
+    void copyOfTheStoreDoesNotUseTheAddedBucketsOfTheOriginal() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.LOG, List.of("log"), List.of());
+            fixture.copyBucket("format0", "format-copy");
+            fixture.copyBucket("log", "log-copy");
+            assertThatThrownBy(() -> fixture.startNode(List.of("format-copy"))).hasMessageContaining("bucket relocate");
+
+            BucketEditor editor = fixture.createEditor(List.of("format-copy"));
+            assertThatThrownBy(() -> editor.relocateBucket(1, "empty")).hasMessageContaining("nor a copy");
+            editor.relocateBucket(1, "log-copy");
+            fixture.startNode(List.of("format-copy")).getStore().create("key.b1", Unpooled.wrappedBuffer(new byte[1]));
+            assertThat(fixture.getObjects("log-copy")).containsKey("key.b1");
+            assertThat(fixture.getObjects("log")).doesNotContainKey("key.b1");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void lostRecordDoesNotHideLaterOnes(int lostNumber) {
+        runScenario(1, fixture -> {
+            List.of("a", "b", "c", "d", "e")
+                    .forEach(uri -> fixture.editor.changeBuckets(Role.CHUNK, List.of(uri), List.of()));
+            fixture.getObjects("format0").remove(BucketRecords.KEY_PREFIX + lostNumber);
+
+            assertThat(fixture.editor.readRecord().number()).isEqualTo(5);
+        });
+    }
+
+    private static void assertRefused(
+            BucketFixture fixture, Role role, List<String> uris, List<Integer> retiringIndexes, String reason) {
+        assertThatThrownBy(() -> fixture.editor.changeBuckets(role, uris, retiringIndexes))
+                .hasMessageContaining(reason);
+    }
+}

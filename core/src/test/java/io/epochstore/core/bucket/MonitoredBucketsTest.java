@@ -1,0 +1,158 @@
+package io.epochstore.core.bucket;
+
+import static io.epochstore.core.bucket.BucketFixture.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.core.format.layout.BucketRecord.Role;
+import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MonitoredBucketsTest {
+    private static final Duration SLOW_LATENCY = Duration.ofMillis(600);
+
+    @Test
+    void slowBucketGetsNoChunksUntilItRecovers() {
+        runScenario(4, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            assertThat(sampleChoices(buckets)).containsExactly(0, 1, 2, 3);
+
+            fixture.getStore("format2").setLatencyModel(_ -> SLOW_LATENCY);
+            fixture.runTicks(buckets, 3, () -> startCreate(fixture, buckets, "key.b2"));
+            assertThat(sampleChoices(buckets)).containsExactly(0, 1, 3);
+            assertThat(buckets.isReachable(2)).isTrue();
+            fixture.runTicks(
+                    buckets,
+                    30,
+                    () -> assertThat(buckets.hasBetterAlternative(2)).isTrue());
+
+            fixture.getStore("format2").setLatencyModel(_ -> Duration.ofMillis(30));
+            fixture.runTicks(buckets, 15);
+            assertThat(sampleChoices(buckets)).containsExactly(0, 1, 2, 3);
+        });
+    }
+
+    @Test
+    void busyBucketStaysHealthyWhenIdleOnesAreJustAsSlow() {
+        runScenario(4, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.cluster.bucketNames().forEach(name -> fixture.getStore(name).setLatencyModel(_ -> SLOW_LATENCY));
+            fixture.runTicks(buckets, 30, () -> {
+                startCreate(fixture, buckets, "key.b2");
+                assertThat(buckets.isHealthy(2)).isTrue();
+            });
+        });
+    }
+
+    @Test
+    void outageOfAllBucketsOffersNoAlternative() {
+        runScenario(4, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.cluster
+                    .bucketNames()
+                    .forEach(name -> fixture.getStore(name).setLatencyModel(_ -> Duration.ofSeconds(20)));
+            fixture.runTicks(buckets, 10, () -> {
+                startCreate(fixture, buckets, "key.b2");
+                assertThat(buckets.hasBetterAlternative(2)).isFalse();
+            });
+            assertThat(buckets.isReachable(2)).isFalse();
+        });
+    }
+
+    @Test
+    void runningNodeUsesAnAddedBucketOnlyAfterItHasVerifiedIt() {
+        runScenario(1, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.editor.changeBuckets(Role.CHUNK, List.of("added"), List.of());
+            fixture.setFailing("added", true);
+            fixture.runTicks(
+                    buckets, 10, () -> assertThat(sampleChoices(buckets)).containsExactly(BucketLayout.HASHED));
+
+            fixture.setFailing("added", false);
+            fixture.runTicks(buckets, 15);
+            assertThat(sampleChoices(buckets)).containsExactly(BucketLayout.HASHED, 1);
+        });
+    }
+
+    @Test
+    void keyInAnUnknownBucketMakesTheNodeReadTheNextRecord() {
+        runScenario(1, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            assertThatThrownBy(() -> buckets.getStore().exists("key.b1")).hasMessageContaining("no bucket record");
+            fixture.editor.changeBuckets(Role.CHUNK, List.of("added"), List.of());
+            fixture.getObjects("added").put("key.b1", new byte[1]);
+
+            assertThat(buckets.getStore().exists("key.b1")).isTrue();
+        });
+    }
+
+    @Test
+    void bucketThatReturnsEmptyReportsNoAbsenceAndAcceptsNothing() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.LOG, List.of("a", "b", "c"), List.of());
+            MonitoredBuckets buckets = fixture.startNode();
+            assertThat(buckets.findUnusableBuckets(Duration.ofSeconds(5))).isEmpty();
+            fixture.setFailing("b", true);
+            fixture.runTicks(buckets, 5, () -> startCreate(fixture, buckets, "key.b2"));
+            fixture.getObjects("b").clear();
+            fixture.setFailing("b", false);
+            fixture.runTicks(buckets, 5, () -> startCreate(fixture, buckets, "key.b2"));
+
+            assertThat(fixture.getObjects("b")).isEmpty();
+            assertThatThrownBy(() -> buckets.getStore().exists("key.b2")).hasMessageContaining("lacks the identity");
+            assertThat(buckets.getListedBuckets()).containsExactly(0, 1, 3);
+        });
+    }
+
+    @Test
+    void retiredBucketConfirmsDeletionsWithoutARequest() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.LOG, List.of("lost"), List.of());
+            fixture.setFailing("lost", true);
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.editor.changeBuckets(Role.LOG, List.of("replacement"), List.of(1));
+            fixture.runTicks(buckets, 5);
+            assertThat(buckets.isReachable(1)).isFalse();
+
+            fixture.editor.completeRetirement(1);
+            fixture.runTicks(buckets, 5);
+            assertThat(buckets.isReachable(1)).isTrue();
+            assertThat(buckets.getStore().delete(List.of("key.b1")).deletedKeys())
+                    .containsExactly("key.b1");
+            assertThatThrownBy(() -> buckets.getStore().exists("key.b1")).hasMessageContaining("retired");
+        });
+    }
+
+    @Test
+    void deletionWaitsForAnAbandonedUpload() {
+        runScenario(2, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.getStore("format1")
+                    .setFaultInjector(request -> request.operation() == StoreRequest.Operation.CREATE
+                            ? new StoreFault.Delay(Duration.ofSeconds(10))
+                            : new StoreFault.None());
+            startCreate(fixture, buckets, "key.b1");
+            buckets.getStore().delete(List.of("key.b1"));
+            fixture.scheduler.sleep(Duration.ofSeconds(20));
+
+            assertThat(fixture.getObjects("format1")).doesNotContainKey("key.b1");
+        });
+    }
+
+    private static void startCreate(BucketFixture fixture, MonitoredBuckets buckets, String key) {
+        var _ = buckets.getStore().createAsync(key, Unpooled.wrappedBuffer(new byte[1]), fixture.scheduler);
+    }
+
+    private static Set<Integer> sampleChoices(MonitoredBuckets buckets) {
+        return Stream.generate(buckets::chooseChunkBucket).limit(200).collect(Collectors.toCollection(TreeSet::new));
+    }
+}
