@@ -137,6 +137,7 @@ public final class AdminClient {
                 .setContainerId(containerId)
                 .setTask(task)
                 .setMinimumEpoch(minimumEpoch)
+                .setAuditToken(dispatcher.getLoop().createToken())
                 .build();
         return sendCommand(() -> routes.getRoute(containerId), RUN_MAINTENANCE, request, maintenanceTimeout);
     }

@@ -10,6 +10,7 @@ import io.epochstore.client.UnavailableException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,6 +43,10 @@ final class ConnectionOptions {
     private CredentialOptions credentials;
 
     EpochstoreClient connectClient() {
+        return connectClient(UnaryOperator.identity());
+    }
+
+    EpochstoreClient connectClient(UnaryOperator<ClientConfig> adjustConfig) {
         ClientConfig config = new ClientConfig(
                         addresses.stream().map(String::strip).toList())
                 .setCredentials(credentials.loadCredentials())
@@ -49,7 +54,7 @@ final class ConnectionOptions {
                 .setSubscriptionWindowBytes(SUBSCRIPTION_WINDOW_BYTES)
                 .setConnectTimeout(Collections.min(List.of(timeout, MAX_CONNECT_TIMEOUT)));
         try {
-            return EpochstoreClient.connect(config);
+            return EpochstoreClient.connect(adjustConfig.apply(config));
         } catch (UnavailableException failure) {
             // A TLS listener closes a plaintext connection without stating a reason.
             throw credentials.isPlaintext()

@@ -1,17 +1,26 @@
 package io.epochstore.cli.client;
 
+import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.AdminClient;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.protocol.v1.Route;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The {@code container} subcommands. */
 @Command(name = "container", description = "Move containers, and run their background tasks now.")
 public final class ContainerCommands {
+    private static final Duration AUDIT_TIMEOUT = Duration.ofDays(7);
+
+    @Spec
+    private CommandSpec spec;
+
     @Command(name = "move", description = "Move a container by a planned handoff, and exit when the node serves it.")
     void moveContainer(
             @Parameters(index = "0", paramLabel = "CONTAINER", description = "The container id.") int containerId,
@@ -49,10 +58,30 @@ public final class ContainerCommands {
                     long minimumEpoch,
             @Mixin ConnectionOptions connection,
             @Mixin ResultPrinter printer) {
-        selection.runTask(
-                connection,
-                printer,
-                "Audited",
-                (admin, containerId) -> admin.auditContainer(containerId, minimumEpoch));
+        selection.validateSelection();
+        try (EpochstoreClient client = connection.connectClient(config -> config.setMaintenanceTimeout(AUDIT_TIMEOUT));
+                var _ = new ProgressReporter(spec, () -> formatAuditProgress(client.getAdmin()))) {
+            selection.runTask(
+                    client,
+                    printer,
+                    "Audited",
+                    (admin, containerId) -> admin.auditContainer(containerId, minimumEpoch));
+        }
+    }
+
+    private static String formatAuditProgress(AdminClient admin) {
+        return admin.getClusterStatus()
+                .thenApply(status -> status.topology().getRoutesList().stream()
+                        .flatMap(route -> status.findContainerReport(route).stream())
+                        .filter(report -> report.getAuditRequestCount() > 0)
+                        .map(report -> "container %s: %s of about %s keys listed"
+                                .formatted(
+                                        report.getContainerId(),
+                                        report.getAuditRequestKeyCount(),
+                                        report.getAuditEstimatedKeyCount()))
+                        .reduce((first, second) -> first + "; " + second)
+                        .orElse("no serving container reports an audit in progress"))
+                .exceptionally(failure -> "the audit's progress is unknown: " + failure.getMessage())
+                .join();
     }
 }

@@ -27,18 +27,26 @@ final class ContainerSelection {
 
     /** Runs {@code task} on each selected container, and prints one result per container as progress. */
     void runTask(ConnectionOptions connection, ResultPrinter printer, String resultVerb, Task task) {
-        checkArgument(all == (containerIds == null), "specify either container ids or --all");
+        validateSelection();
         try (EpochstoreClient client = connection.connectClient()) {
-            Stream<Integer> selected = containerIds == null
-                    ? IntStream.range(0, client.getContainerCount()).boxed()
-                    : containerIds.stream();
-            selected.gather(Gatherers.mapConcurrent(MAX_CONCURRENT_TASKS, (Integer containerId) -> {
-                        task.start(client.getAdmin(), containerId).join();
-                        return containerId;
-                    }))
-                    .forEach(containerId -> printer.printResult(
-                            Map.of("containerId", containerId), resultVerb + " container " + containerId));
+            runTask(client, printer, resultVerb, task);
         }
+    }
+
+    void runTask(EpochstoreClient client, ResultPrinter printer, String resultVerb, Task task) {
+        Stream<Integer> selected = containerIds == null
+                ? IntStream.range(0, client.getContainerCount()).boxed()
+                : containerIds.stream();
+        selected.gather(Gatherers.mapConcurrent(MAX_CONCURRENT_TASKS, (Integer containerId) -> {
+                    task.start(client.getAdmin(), containerId).join();
+                    return containerId;
+                }))
+                .forEach(containerId -> printer.printResult(
+                        Map.of("containerId", containerId), resultVerb + " container " + containerId));
+    }
+
+    void validateSelection() {
+        checkArgument(all == (containerIds == null), "specify either container ids or --all");
     }
 
     /** A maintenance call on one container. */

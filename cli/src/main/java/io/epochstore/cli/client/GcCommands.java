@@ -25,7 +25,12 @@ public final class GcCommands {
             long oldestGarbageAgeMillis,
             long collectedChunkCount,
             boolean markingPending,
-            boolean retentionPaused) {
+            boolean retentionPaused,
+            long auditRotationKeyCount,
+            long auditEstimatedKeyCount,
+            long auditRotationEndTimeMillis,
+            int auditRequestCount,
+            long auditRequestKeyCount) {
         static Backlog of(Route route, ContainerReport report) {
             return new Backlog(
                     route.getContainerId(),
@@ -35,7 +40,12 @@ public final class GcCommands {
                     report.getOldestGarbageAgeMillis(),
                     report.getCollectedChunkCount(),
                     report.getMarkingPending(),
-                    report.getRetentionPaused());
+                    report.getRetentionPaused(),
+                    report.getAuditRotationKeyCount(),
+                    report.getAuditEstimatedKeyCount(),
+                    report.getAuditRotationEndTimeMillis(),
+                    report.getAuditRequestCount(),
+                    report.getAuditRequestKeyCount());
         }
 
         List<Object> toRow() {
@@ -47,7 +57,9 @@ public final class GcCommands {
                     oldestGarbageAgeMillis / 1000,
                     collectedChunkCount,
                     markingPending ? "pending" : "done",
-                    retentionPaused ? "paused" : "active");
+                    retentionPaused ? "paused" : "active",
+                    auditRotationKeyCount + "/" + auditEstimatedKeyCount,
+                    auditRequestCount == 0 ? "-" : Long.toString(auditRequestKeyCount));
         }
     }
 
@@ -85,7 +97,7 @@ public final class GcCommands {
 
     private static String formatSummary(Summary summary) {
         String table = TextTable.formatTable(
-                "CONTAINER NODE CHUNKS MB OLDEST_SECONDS COLLECTED MARKING RETENTION",
+                "CONTAINER NODE CHUNKS MB OLDEST_SECONDS COLLECTED MARKING RETENTION ROTATION_KEYS AUDIT_KEYS",
                 summary.containers().stream().map(Backlog::toRow));
         return "%s chunks (%s MB) await deletion\n\n%s"
                 .formatted(summary.garbageChunkCount(), TextTable.formatMegabytes(summary.garbageBytes()), table);

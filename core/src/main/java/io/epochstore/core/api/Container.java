@@ -40,7 +40,12 @@ public interface Container extends SegmentStore {
     CompletableFuture<Void> collectNow();
 
     /** Lists the keys of all epochs from {@code minimumEpoch}, then marks and deletes the orphans. */
-    CompletableFuture<Void> auditNow(long minimumEpoch);
+    default CompletableFuture<Void> auditNow(long minimumEpoch) {
+        return auditNow(minimumEpoch, 0);
+    }
+
+    /** Like {@link #auditNow(long)}, but waits for the audit that any owner began with {@code token}, unless that is 0. */
+    CompletableFuture<Void> auditNow(long minimumEpoch, long token);
 
     /** Pauses or resumes truncation by retention policies. The setting ends with this instance. */
     CompletableFuture<Void> setRetentionPaused(boolean paused);

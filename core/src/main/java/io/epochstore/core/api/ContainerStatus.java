@@ -59,7 +59,8 @@ public record ContainerStatus(
             long packedBytes,
             long oldestPackAgeMillis,
             GcStatus gc) {
-        public static final Backlog NONE = new Backlog(0, 0, 0, 0, 0, 0, 0, new GcStatus(0, 0, 0, 0, false, false));
+        public static final Backlog NONE =
+                new Backlog(0, 0, 0, 0, 0, 0, 0, new GcStatus(0, 0, 0, 0, false, false, AuditStatus.NONE));
     }
 
     /**

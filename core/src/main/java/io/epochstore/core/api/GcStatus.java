@@ -14,4 +14,5 @@ public record GcStatus(
         long oldestGarbageAgeMillis,
         long collectedChunks,
         boolean markingPending,
-        boolean retentionPaused) {}
+        boolean retentionPaused,
+        AuditStatus audit) {}

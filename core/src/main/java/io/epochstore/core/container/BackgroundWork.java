@@ -76,8 +76,12 @@ final class BackgroundWork {
         collector.collectAll();
     }
 
-    void auditNow(long minimumEpoch) {
-        auditor.auditEpochs(minimumEpoch);
+    long createAuditToken() {
+        return context.environment().random().nextLong(1, Long.MAX_VALUE);
+    }
+
+    void auditNow(long minimumEpoch, long token) {
+        auditor.auditEpochs(minimumEpoch, token);
         collector.collectAll();
     }
 
@@ -106,7 +110,8 @@ final class BackgroundWork {
                 garbage.chunkCount() == 0 ? 0 : getAgeMillis(garbage.oldestMarkTimeMillis()),
                 collector.getCollectedCount(),
                 marker.hasPendingMarks(),
-                retention.isPaused());
+                retention.isPaused(),
+                auditor.getStatus());
     }
 
     private long getAgeMillis(long timeMillis) {

@@ -3,7 +3,9 @@ package io.epochstore.core.container;
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.AppendResults;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
@@ -28,6 +30,7 @@ import io.epochstore.runtime.Futures;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -167,8 +170,12 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     }
 
     @Override
-    public CompletableFuture<Void> auditNow(long minimumEpoch) {
-        return submitMaintenance(background -> background.auditNow(minimumEpoch));
+    public CompletableFuture<Void> auditNow(long minimumEpoch, long token) {
+        var effectiveToken = new AtomicLong(token);
+        return submitAcrossRenewals(background -> {
+            effectiveToken.compareAndSet(0, background.createAuditToken());
+            background.auditNow(minimumEpoch, effectiveToken.get());
+        });
     }
 
     @Override
@@ -189,6 +196,21 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
 
     private CompletableFuture<Void> submitMaintenance(Consumer<BackgroundWork> action) {
         return submitRequest(owner -> owner.startMaintenance(action));
+    }
+
+    /** Like {@link #submitMaintenance}, but repeats {@code action} when this instance starts another epoch. */
+    private CompletableFuture<Void> submitAcrossRenewals(Consumer<BackgroundWork> action) {
+        var result = new CompletableFuture<Void>();
+        Futures.addCallback(submitMaintenance(action), result::complete, failure -> {
+            if (failure instanceof ContainerException refusal
+                    && refusal.getCode() == ErrorCode.NOT_OWNER
+                    && getStatus().state() == ContainerStatus.State.SERVING) {
+                Futures.addCallback(submitAcrossRenewals(action), result::complete, result::completeExceptionally);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        });
+        return result;
     }
 
     private <T> CompletableFuture<T> submitRequest(Function<EpochOwner, CompletableFuture<T>> start) {

@@ -3,7 +3,9 @@ package io.epochstore.core.container;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.api.AuditStatus;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.simulator.StoreFault;
@@ -18,6 +20,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditTest {
+    private static final String FIRST_ORPHAN = "c3/E1/segment/700/O0-0";
+    private static final String LAST_ORPHAN = "c3/E1/segment/900/O0-0";
+    private static final long TOKEN = 7;
+
     @ParameterizedTest
     @ValueSource(strings = {"/pack/", "/table/", "/segment/"})
     void chunkThatAFencedOwnerFinishesLateIsDeletedWithoutAnOperator(String keyPart) {
@@ -176,6 +182,60 @@ class AuditTest {
             assertThat(cluster.findKeys("/E1/")).doesNotContainAnyElementsOf(duplicates);
             assertThat(cluster.readAll(container, writer)).isEqualTo("data");
         });
+    }
+
+    @Test
+    void requestedAuditContinuesUnderLaterOwnersAndItsRetryListsNothing() {
+        runScenario(cluster -> {
+            Container container = openWithSlowListing(cluster);
+            addObjects(cluster, List.of(LAST_ORPHAN));
+            CompletableFuture<Void> audit = container.auditNow(0, TOKEN);
+            long listedKeyCount = 0;
+            for (int move = 0; move < 3; move++) {
+                cluster.sleepMillis(8000);
+                AuditStatus status = container.getStatus().backlog().gc().audit();
+                assertThat(status.requestKeyCount()).isGreaterThan(listedKeyCount);
+                listedKeyCount = status.requestKeyCount();
+                container.close();
+                container = cluster.openContainer("node-" + move);
+            }
+            cluster.assertFailure(ErrorCode.NOT_OWNER, audit);
+            cluster.sleepMillis(120_000);
+            assertThat(cluster.findKeys(LAST_ORPHAN)).isEmpty();
+
+            long listCount = cluster.store.getRequestCount(Operation.LIST);
+            cluster.await(container.auditNow(0, TOKEN));
+            assertThat(cluster.store.getRequestCount(Operation.LIST)).isEqualTo(listCount);
+        });
+    }
+
+    @Test
+    void laterRequestFindsAnOrphanThatTheRunningAuditHasPassed() {
+        runScenario(cluster -> {
+            Container container = openWithSlowListing(cluster);
+            CompletableFuture<Void> running = container.auditNow(0);
+            cluster.sleepMillis(10_000);
+            addObjects(cluster, List.of(FIRST_ORPHAN));
+            CompletableFuture<Void> queued = container.auditNow(0);
+            // This narrower request shares the queued audit, and must not narrow it.
+            CompletableFuture<Void> narrower = container.auditNow(2);
+
+            List.of(running, queued, narrower).forEach(cluster::await);
+            assertThat(cluster.findKeys(FIRST_ORPHAN)).isEmpty();
+        });
+    }
+
+    /** Opens a container whose listing has about 40 pages between the two orphans, each of which takes a second. */
+    private static Container openWithSlowListing(TestCluster cluster) {
+        Container container = cluster.openContainer("a");
+        addObjects(
+                cluster,
+                IntStream.range(0, 2000)
+                        .mapToObj(index -> "c3/E1/segment/8" + index)
+                        .toList());
+        cluster.injectFault(
+                request -> request.operation() == Operation.LIST, new StoreFault.Delay(Duration.ofSeconds(1)));
+        return container;
     }
 
     private static List<String> findSlots(TestCluster cluster, long epoch) {

@@ -1,6 +1,7 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.simulation.History.DataRemained;
+import io.epochstore.core.simulation.History.OrphanSurvivedAudit;
 import io.epochstore.core.simulation.History.PermanentObjectDeleted;
 import io.epochstore.core.simulation.History.StoreChecked;
 import io.epochstore.core.tools.fsck.FsckReport;
@@ -23,6 +24,8 @@ final class ExactlyGarbageIsDeleted implements Invariant {
                     check.elapsedTime(),
                     report.problems());
         }
+        List<OrphanSurvivedAudit> orphans = history.getEvents(OrphanSurvivedAudit.class);
+        require(orphans.isEmpty(), "a requested audit left orphans: %s", orphans);
         List<DataRemained> remaining = history.getEvents(DataRemained.class);
         require(remaining.isEmpty(), "chunks remain after all segments were deleted: %s", remaining);
     }

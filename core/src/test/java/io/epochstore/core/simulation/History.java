@@ -152,6 +152,9 @@ final class History {
     /** A log, pack or segment chunk that outlived all segments. */
     record DataRemained(String key) implements Event {}
 
+    /** An unreferenced chunk that was stored before an audit was requested, and after it returned. */
+    record OrphanSurvivedAudit(String key) implements Event {}
+
     /** What a node still held after its containers had closed. */
     record NodeStopped(String name, long liveBufferCount, long chargedBytes) implements Event {}
 

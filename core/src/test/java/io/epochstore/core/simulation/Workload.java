@@ -3,7 +3,6 @@ package io.epochstore.core.simulation;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
-import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Created;
 import io.epochstore.core.simulation.History.DeleteRequested;
@@ -88,6 +87,12 @@ final class Workload {
         return Optional.ofNullable(segmentIdsByName.get(choices.drawElement(SEGMENT_NAMES)));
     }
 
+    private void startAudits(int containerId) {
+        if (!stopped) {
+            clients.add(scheduler.forkAction("audit", () -> new AuditClient(run, router).runAudits(containerId)));
+        }
+    }
+
     private void sendContainerRequest(String name) {
         int containerId =
                 SEGMENT_NAMES.indexOf(name) % run.cluster().getContainerIds().size();
@@ -96,11 +101,7 @@ final class Workload {
                 sendRequest(containerId, "checkpoint", context -> context.callContainer(Container::checkpointNow));
             case 1 -> sendRequest(containerId, "compact", context -> context.callContainer(Container::compactNow));
             case 2 -> sendRequest(containerId, "collect", context -> context.callContainer(Container::collectNow));
-            case 3 ->
-                sendRequest(
-                        containerId,
-                        "audit",
-                        context -> context.callContainer(container -> container.auditNow(Format.FIRST_EPOCH)));
+            case 3 -> startAudits(containerId);
             case 4, 5 ->
                 sendRequest(
                         containerId,

@@ -177,7 +177,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         return switch (request.getTask()) {
             case COMPACT -> container.compactNow();
             case COLLECT -> container.collectNow();
-            case AUDIT -> container.auditNow(request.getMinimumEpoch());
+            case AUDIT -> container.auditNow(request.getMinimumEpoch(), request.getAuditToken());
             case TASK_UNSPECIFIED, UNRECOGNIZED ->
                 throw new RequestException(
                         ErrorReason.INVALID_ARGUMENT, "task " + request.getTaskValue() + " is unknown");
@@ -229,6 +229,11 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .setOldestGarbageAgeMillis(backlog.gc().oldestGarbageAgeMillis())
                 .setCollectedChunkCount(backlog.gc().collectedChunks())
                 .setMarkingPending(backlog.gc().markingPending())
+                .setAuditRotationKeyCount(backlog.gc().audit().rotationKeyCount())
+                .setAuditEstimatedKeyCount(backlog.gc().audit().estimatedKeyCount())
+                .setAuditRotationEndTimeMillis(backlog.gc().audit().rotationEndTimeMillis())
+                .setAuditRequestCount(backlog.gc().audit().requestCount())
+                .setAuditRequestKeyCount(backlog.gc().audit().requestKeyCount())
                 .setTableChunkCount(backlog.tableChunks())
                 .setRetentionPaused(backlog.gc().retentionPaused())
                 .build();

@@ -1,31 +1,42 @@
 package io.epochstore.core.maintenance.audit;
 
+import io.epochstore.core.api.AuditStatus;
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.maintenance.audit.AuditRequests.Listing;
+import io.epochstore.core.maintenance.audit.AuditRequests.Request;
+import io.epochstore.core.maintenance.audit.AuditState.Progress;
 import io.epochstore.core.maintenance.audit.AuditState.Rotation;
 import io.epochstore.core.maintenance.audit.AuditState.Stage;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
 import io.epochstore.core.write.checkpoint.Urgency;
-import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.ListPage;
 import io.epochstore.runtime.Parallel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Schedules the search for chunks that a late PUT re-created after their deletion. Thread-safe.
  *
- * <p>The schedule and the cursor are durable and follow the store's clock, so takeovers neither reset nor delay them.
+ * <p>Schedules, requests and cursors are durable and follow the store's clock, so takeovers neither reset nor delay them.
+ * A long listing saves its cursor after each {@link GcSettings#interval}.
  */
 public final class Auditor {
     private static final int MAX_CONCURRENT_EPOCHS = 8;
-    private static final int ROTATION_PAGES_PER_STEP = 2;
+    private static final int MIN_ROTATION_PAGES_PER_STEP = 2;
+
+    /** A rotation is paced to take this long. Any remainder is listed without pacing, so that it ends within a week. */
+    private static final Duration ROTATION_PERIOD = Duration.ofDays(5);
+
+    /** Estimates the key count before the first rotation: an extent's row has 35 to 125 bytes. */
+    private static final int TABLE_BYTES_PER_KEY = 64;
 
     /** Limits the rate of listings while many epochs are due. */
     private static final Duration MIN_PASS_DELAY = Duration.ofSeconds(1);
@@ -34,6 +45,10 @@ public final class Auditor {
     private final GcSettings settings;
     private final OrphanScanner scanner;
     private final MaintenanceLoop loop;
+    private volatile AuditStatus status = AuditStatus.NONE;
+
+    /** Confined to the loop. At its first pass, the epoch has collected none of its own chunks. */
+    private boolean firstPass = true;
 
     public Auditor(MaintenanceContext context, GcSettings settings) {
         this.context = context;
@@ -46,48 +61,74 @@ public final class Auditor {
         loop.start(this::runPass);
     }
 
-    /** Lists all epochs from {@code minimumEpoch} on, without pacing, and blocks until their orphans are marked. */
-    public void auditEpochs(long minimumEpoch) {
-        loop.runExclusively(() -> {
-            if (minimumEpoch <= Format.FIRST_EPOCH) {
-                scanner.auditPrefix(formatContainerPrefix());
-            } else {
-                forEachEpoch(minimumEpoch, getOwnEpoch(), epoch -> scanner.auditPrefix(formatEpochPrefix(epoch)));
-            }
-        });
+    /** Returns the durable progress as of the latest pass. */
+    public AuditStatus getStatus() {
+        return status;
+    }
+
+    /**
+     * Lists all epochs from {@code minimumEpoch} on, without pacing, and blocks until their orphans are marked. Later epochs
+     * continue a long audit, and a call with the same {@code token} waits for it there.
+     */
+    public void auditEpochs(long minimumEpoch, long token) {
+        // The caller takes part in the listing, so that it receives the failures.
+        var complete = new AtomicBoolean();
+        while (!complete.get()) {
+            loop.runExclusively(() -> {
+                AuditState state = readState().orElseGet(this::createState);
+                AuditRequests requests =
+                        advanceRequests(state.requests().addRequest(token, minimumEpoch, getOwnEpoch()));
+                if (!state.requests().pending().isEmpty() || !requests.pending().isEmpty()) {
+                    writeState(new AuditState(state.stages(), state.rotation(), requests));
+                }
+                complete.set(requests.completedTokens().contains(token));
+            });
+        }
     }
 
     private Duration runPass() {
-        Optional<AuditState> stored = context.host()
-                .readDurable(version -> version.metadata().getAuditState())
-                .map(AuditState::decode);
-        AuditState state = stored.orElseGet(() -> new AuditState(List.of(), scheduleRotation(null)));
+        Optional<AuditState> stored = readState();
+        AuditState state = stored.orElseGet(this::createState);
         List<Duration> delays = settings.fencedEpochAuditDelays();
         var next = new AuditState(
                 IntStream.range(0, delays.size())
                         .mapToObj(index -> advanceStage(state.getStage(index), delays.get(index)))
                         .toList(),
-                advanceRotation(state.rotation()));
+                advanceRotation(state.rotation()),
+                advanceRequests(state.requests()));
         if (stored.isEmpty() || !next.equals(state)) {
-            loop.commitTransaction(
-                    Urgency.IMMEDIATE, transaction -> transaction.rows().putAuditState(next.encode()));
+            writeState(next);
         }
-        long dueTimeMillis = next.stages().stream()
+        firstPass = false;
+        return computeIdleDelay(next).plus(MIN_PASS_DELAY);
+    }
+
+    private Duration computeIdleDelay(AuditState state) {
+        if (isBehind(state.rotation()) || !state.requests().pending().isEmpty()) {
+            return Duration.ZERO;
+        }
+        long dueTimeMillis = state.stages().stream()
                 .filter(Stage::isScheduled)
                 .mapToLong(Stage::dueTimeMillis)
-                .reduce(next.rotation().dueTimeMillis(), Math::min);
+                .reduce(state.rotation().dueTimeMillis(), Math::min);
         return Duration.ofMillis(Math.clamp(
-                        dueTimeMillis - context.getTimeMillis(),
-                        0,
-                        settings.auditRotationInterval().toMillis()))
-                .plus(MIN_PASS_DELAY);
+                dueTimeMillis - context.getTimeMillis(),
+                0,
+                settings.auditRotationInterval().toMillis()));
     }
 
     private Stage advanceStage(Stage stage, Duration delay) {
         long auditedEpoch = stage.auditedEpoch();
         if (stage.isScheduled() && isDue(stage.dueTimeMillis(), delay)) {
             auditedEpoch = Math.min(stage.scheduledEpoch(), auditedEpoch + MAX_CONCURRENT_EPOCHS);
-            forEachEpoch(stage.auditedEpoch() + 1, auditedEpoch, scanner::auditFencedEpoch);
+            Parallel.forEach(
+                    context.getScheduler(),
+                    "audit-epoch",
+                    MAX_CONCURRENT_EPOCHS,
+                    LongStream.rangeClosed(stage.auditedEpoch() + 1, auditedEpoch)
+                            .boxed()
+                            .toList(),
+                    scanner::auditFencedEpoch);
         }
         long lastFencedEpoch = getOwnEpoch() - 1;
         return auditedEpoch == stage.scheduledEpoch() && auditedEpoch < lastFencedEpoch
@@ -95,36 +136,102 @@ public final class Auditor {
                 : new Stage(auditedEpoch, stage.scheduledEpoch(), stage.dueTimeMillis());
     }
 
-    private Rotation advanceRotation(Rotation rotation) {
-        if (!isDue(rotation.dueTimeMillis(), settings.auditRotationInterval())) {
-            return rotation;
-        }
-        // System chunks are collected within seconds, so a delayed PUT can re-create one without a takeover.
-        scanner.auditSystemSegments(getOwnEpoch());
-        String cursor = auditRotationPage(rotation.listCursor());
-        for (int pageCount = 1; pageCount < ROTATION_PAGES_PER_STEP && cursor != null; pageCount++) {
-            cursor = auditRotationPage(cursor);
-        }
-        return scheduleRotation(cursor);
-    }
-
-    private @Nullable String auditRotationPage(@Nullable String cursor) {
-        String prefix = formatContainerPrefix();
-        try {
-            return scanner.auditPage(prefix, cursor);
-        } catch (ObjectStoreException failure) {
-            if (cursor == null || failure.isRetryable()) {
-                throw failure;
+    private Rotation advanceRotation(Rotation stored) {
+        Rotation rotation = stored;
+        if (isDue(rotation.dueTimeMillis(), settings.auditRotationInterval())) {
+            // System chunks are collected within seconds, so a delayed PUT can re-create one without a takeover.
+            if (!firstPass) {
+                scanner.auditSystemSegments(getOwnEpoch());
             }
-            // A store may reject an old cursor.
-            return scanner.auditPage(prefix, null);
+            rotation = auditRotationPage(startStep(rotation));
+            for (int pageCount = 1;
+                    pageCount < MIN_ROTATION_PAGES_PER_STEP && rotation.listCursor() != null;
+                    pageCount++) {
+                rotation = auditRotationPage(rotation);
+            }
         }
+        BooleanSupplier isSaveDue = startSaveTimer();
+        while (isBehind(rotation) && !isSaveDue.getAsBoolean()) {
+            rotation = auditRotationPage(rotation);
+        }
+        return rotation;
     }
 
-    private Rotation scheduleRotation(@Nullable String cursor) {
+    private Rotation startStep(Rotation rotation) {
+        long timeMillis = context.getTimeMillis();
+        Progress progress = rotation.progress();
+        // A start in the future came from a wrong clock.
+        boolean hasStarted = progress.startTimeMillis() > 0 && progress.startTimeMillis() <= timeMillis;
         return new Rotation(
-                cursor,
-                context.getTimeMillis() + settings.auditRotationInterval().toMillis());
+                rotation.listCursor(),
+                computeNextStepMillis(),
+                hasStarted ? progress : progress.withStartTime(timeMillis));
+    }
+
+    private Rotation auditRotationPage(Rotation rotation) {
+        ListPage page = auditPage(new Listing(Listing.ALL_EPOCHS, rotation.listCursor()));
+        Progress progress = rotation.progress().addKeys(page.objects().size());
+        return new Rotation(
+                page.nextCursor(),
+                rotation.dueTimeMillis(),
+                page.nextCursor() == null ? progress.finishRotation(context.getTimeMillis()) : progress);
+    }
+
+    /** Returns whether {@code rotation} must list more keys before its next step, to end within its period. */
+    private boolean isBehind(Rotation rotation) {
+        Progress progress = rotation.progress();
+        double periodFraction =
+                (double) (rotation.dueTimeMillis() - progress.startTimeMillis()) / ROTATION_PERIOD.toMillis();
+        return progress.startTimeMillis() > 0
+                && (periodFraction >= 1 || progress.listedKeyCount() < periodFraction * estimateKeyCount(progress));
+    }
+
+    private long estimateKeyCount(Progress progress) {
+        if (progress.previousKeyCount() > 0) {
+            return progress.previousKeyCount();
+        }
+        List<TableChunkDescriptor> tables =
+                context.host().getDurableVersion().journal().tables();
+        return tables.stream().mapToLong(TableChunkDescriptor::sizeBytes).sum() / TABLE_BYTES_PER_KEY;
+    }
+
+    private AuditRequests advanceRequests(AuditRequests requests) {
+        if (requests.pending().isEmpty()) {
+            return requests;
+        }
+        Request request = requests.pending().getFirst();
+        BooleanSupplier isSaveDue = startSaveTimer();
+        do {
+            request = auditNextPages(request.startListings(MAX_CONCURRENT_EPOCHS));
+        } while (!request.isComplete() && !isSaveDue.getAsBoolean());
+        return requests.withProgress(request);
+    }
+
+    private Request auditNextPages(Request request) {
+        List<Listing> listings = request.listings();
+        List<ListPage> pages =
+                Parallel.map(context.getScheduler(), "audit-epoch", MAX_CONCURRENT_EPOCHS, listings, this::auditPage);
+        return request.withProgress(
+                IntStream.range(0, pages.size())
+                        .mapToObj(index -> new Listing(
+                                listings.get(index).epoch(), pages.get(index).nextCursor()))
+                        .filter(listing -> listing.cursor() != null)
+                        .toList(),
+                pages.stream().mapToLong(page -> page.objects().size()).sum());
+    }
+
+    private ListPage auditPage(Listing listing) {
+        int containerId = context.store().containerId();
+        String prefix = listing.epoch() == Listing.ALL_EPOCHS
+                ? ChunkKey.formatContainerPrefix(containerId)
+                : ChunkKey.formatEpochPrefix(containerId, listing.epoch());
+        return scanner.resumeListing(prefix, listing.cursor());
+    }
+
+    private BooleanSupplier startSaveTimer() {
+        long startNanos = context.environment().clock().nanoTime();
+        return () -> context.environment().clock().nanoTime() - startNanos
+                >= settings.interval().toNanos();
     }
 
     /** A due time far beyond its {@code delay} came from a wrong clock, and must not suspend the audit. */
@@ -134,21 +241,38 @@ public final class Auditor {
                 || remainingMillis > delay.plus(settings.maxClockSkew()).toMillis();
     }
 
-    private void forEachEpoch(long firstEpoch, long lastEpoch, Consumer<Long> action) {
-        Parallel.forEach(
-                context.getScheduler(),
-                "audit-epoch",
-                MAX_CONCURRENT_EPOCHS,
-                LongStream.rangeClosed(firstEpoch, lastEpoch).boxed().toList(),
-                action);
+    private long computeNextStepMillis() {
+        return context.getTimeMillis() + settings.auditRotationInterval().toMillis();
     }
 
-    private String formatContainerPrefix() {
-        return ChunkKey.formatContainerPrefix(context.store().containerId());
+    private AuditState createState() {
+        return new AuditState(
+                List.of(), new Rotation(null, computeNextStepMillis(), Progress.NONE), AuditRequests.NONE);
     }
 
-    private String formatEpochPrefix(long epoch) {
-        return ChunkKey.formatEpochPrefix(context.store().containerId(), epoch);
+    private Optional<AuditState> readState() {
+        Optional<AuditState> state = context.host()
+                .readDurable(version -> version.metadata().getAuditState())
+                .map(AuditState::decode);
+        state.ifPresent(this::updateStatus);
+        return state;
+    }
+
+    private void writeState(AuditState state) {
+        loop.commitTransaction(
+                Urgency.IMMEDIATE, transaction -> transaction.rows().putAuditState(state.encode()));
+        updateStatus(state);
+    }
+
+    private void updateStatus(AuditState state) {
+        Progress progress = state.rotation().progress();
+        List<Request> pending = state.requests().pending();
+        status = new AuditStatus(
+                estimateKeyCount(progress),
+                progress.listedKeyCount(),
+                progress.previousEndTimeMillis(),
+                pending.size(),
+                pending.isEmpty() ? 0 : pending.getFirst().listedKeyCount());
     }
 
     private long getOwnEpoch() {

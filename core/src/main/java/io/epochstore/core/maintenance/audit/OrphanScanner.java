@@ -9,6 +9,7 @@ import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.write.checkpoint.Urgency;
 import io.epochstore.objectstore.ListPage;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Parallel;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,19 +66,30 @@ final class OrphanScanner {
                 prefix -> auditPrefix(epochPrefix + prefix));
     }
 
-    void auditPrefix(String prefix) {
+    /** Audits the page at the saved {@code cursor}, or the first page if the store rejects that cursor as too old. */
+    ListPage resumeListing(String prefix, @Nullable String cursor) {
+        ListPage page;
+        try {
+            page = store.objects().list(prefix, cursor);
+        } catch (ObjectStoreException failure) {
+            if (cursor == null || failure.isRetryable()) {
+                throw failure;
+            }
+            page = store.objects().list(prefix, null);
+        }
+        return auditPage(page);
+    }
+
+    private void auditPrefix(String prefix) {
         String cursor = null;
         do {
-            cursor = auditPage(prefix, cursor);
+            cursor = auditPage(store.objects().list(prefix, cursor)).nextCursor();
         } while (cursor != null);
     }
 
-    /** Audits the page at {@code cursor}, and returns the cursor of the next page or null. */
-    @Nullable
-    String auditPage(String prefix, @Nullable String cursor) {
-        ListPage page = store.objects().list(prefix, cursor);
+    private ListPage auditPage(ListPage page) {
         markOrphans(page.objects().stream().map(ListPage.Entry::key).toList());
-        return page.nextCursor();
+        return page;
     }
 
     /** Each of {@code storedKeys} must have been seen in the store before this call: see {@link KeyClassifier}. */

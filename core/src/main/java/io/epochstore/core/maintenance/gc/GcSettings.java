@@ -25,7 +25,7 @@ public record GcSettings(
             Duration.ofSeconds(5),
             4000,
             Duration.ofSeconds(30),
-            List.of(Duration.ofSeconds(40), Duration.ofMinutes(5), Duration.ofHours(1)),
+            List.of(Duration.ofSeconds(40), Duration.ofMinutes(5), Duration.ofHours(1), Duration.ofHours(8)),
             Duration.ofMinutes(5));
 
     public GcSettings {

@@ -14,6 +14,7 @@ import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
+import io.epochstore.core.write.checkpoint.Transaction;
 import io.epochstore.core.write.checkpoint.Urgency;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -205,11 +207,17 @@ public final class RetentionEnforcer {
                 .reduce(headTimeMillis, Math::min);
         // A discarded batch fills the block cache: a table read in the transaction delays checkpoints.
         var _ = readRows(rows -> writeDueTimes(rows.newBatch(), changes));
+        boolean endsBackfill = queueComplete;
+        Consumer<Transaction> body = transaction -> {
+            writeDueTimes(transaction.rows(), changes);
+            if (endsBackfill) {
+                transaction.rows().putCounter(Counter.RETENTION_BACKFILL, Long.MAX_VALUE);
+            }
+        };
         if (hasBacklog) {
-            loop.commitTransaction(Urgency.IMMEDIATE, transaction -> writeDueTimes(transaction.rows(), changes));
+            loop.commitTransaction(Urgency.IMMEDIATE, body);
         } else {
-            pendingReschedule = context.submitTransaction(
-                    Urgency.NEXT_CHECKPOINT, transaction -> writeDueTimes(transaction.rows(), changes));
+            pendingReschedule = context.submitTransaction(Urgency.NEXT_CHECKPOINT, body);
         }
     }
 

@@ -17,7 +17,8 @@ class AuditStateFormatTest {
     private static AuditState createState(long epoch, long timeMillis) {
         return new AuditState(
                 List.of(new AuditState.Stage(epoch - 1, epoch, timeMillis)),
-                new AuditState.Rotation("c7/", ~timeMillis));
+                new AuditState.Rotation("c7/", ~timeMillis, AuditState.Progress.NONE),
+                AuditRequests.NONE);
     }
 
     @Test
@@ -29,6 +30,21 @@ class AuditStateFormatTest {
     @Property
     void stateSurvivesEncoding(@ForAll @LongRange(min = 1) long epoch, @ForAll long timeMillis) {
         AuditState state = createState(epoch, timeMillis);
+        assertThat(AuditState.decode(state.encode())).isEqualTo(state);
+    }
+
+    @Test
+    void progressAndRequestsAreTaggedFields() {
+        var request = new AuditRequests.Request(List.of(5L), List.of(new AuditRequests.Listing(6, "a")), 7, 8, 9);
+        var state = new AuditState(
+                List.of(),
+                new AuditState.Rotation(null, 0, new AuditState.Progress(1, 2, 3, 4)),
+                new AuditRequests(List.of(request), List.of(10L)));
+
+        assertThat(HexFormat.of().formatHex(state.encode()))
+                .isEqualTo("0000" + "0000000000000000"
+                        + "0112" + "0000000000000001" + "02" + "0000000000000003" + "04"
+                        + "021a" + "01" + "010000000000000005" + "01060161" + "070809" + "01000000000000000a");
         assertThat(AuditState.decode(state.encode())).isEqualTo(state);
     }
 
