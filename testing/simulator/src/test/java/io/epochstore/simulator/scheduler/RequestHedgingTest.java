@@ -1,5 +1,9 @@
-package io.epochstore.simulator;
+package io.epochstore.simulator.scheduler;
 
+import io.epochstore.simulator.TrackingAllocator;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.SimulatedObjectStore;
+import io.epochstore.simulator.Simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
