@@ -15,6 +15,11 @@ final class BucketLimits {
     /** One DELETE takes the tokens of at most this period, during which log PUTs may have to wait. */
     private static final double DELETE_SECONDS = 0.025;
 
+    /** The store limits only writes if it throttles them this many times as often as reads. */
+    private static final int WRITE_LIMIT_RATIO = 4;
+
+    private static final int SMOOTHING_RESPONSES = 32;
+
     private final IntSupplier maxConnections;
     private final Multiset<RequestClass> inFlight = EnumMultiset.create(RequestClass.class);
     private final TransferLimit transfers;
@@ -25,6 +30,8 @@ final class BucketLimits {
     /** Follows throttled reads. It covers writes too, so that reads yield to them if the store has one limit for both. */
     private final RateLimit totalRate;
 
+    private double throttledReadFraction;
+    private double throttledWriteFraction;
     private int maxDeleteKeys = ObjectStore.MAX_DELETE_KEYS;
 
     BucketLimits(IntSupplier maxConnections, long nowNanos) {
@@ -100,16 +107,23 @@ final class BucketLimits {
             transfers.recordLogPut(request.sizeBytes, startNanos, nowNanos);
         }
 
-        boolean throttled = failure == Kind.THROTTLED;
-        if (totalRate.recordResponse(startNanos, nowNanos, request.getCost(), throttled && !request.isWrite())) {
-            writeRate.discardMeasurement();
-        } else if (request.isWrite()) {
-            writeRate.recordResponse(startNanos, nowNanos, request.getCost(), throttled);
-        }
-
+        adaptRates(request, startNanos, nowNanos, failure == Kind.THROTTLED);
         if (request instanceof Request.Delete) {
             adaptDeleteSize(request.getCost(), failure, nowNanos - startNanos >= SLOW_ATTEMPT_NANOS);
         }
+    }
+
+    private void adaptRates(Request<?> request, long startNanos, long nowNanos, boolean throttled) {
+        double sample = throttled ? 1 : 0;
+        boolean limitsOnlyWrites = false;
+        if (request.isWrite()) {
+            throttledWriteFraction += (sample - throttledWriteFraction) / SMOOTHING_RESPONSES;
+            limitsOnlyWrites = throttledWriteFraction > WRITE_LIMIT_RATIO * throttledReadFraction;
+            writeRate.recordResponse(startNanos, nowNanos, request.getCost(), throttled && limitsOnlyWrites);
+        } else {
+            throttledReadFraction += (sample - throttledReadFraction) / SMOOTHING_RESPONSES;
+        }
+        totalRate.recordResponse(startNanos, nowNanos, request.getCost(), throttled && !limitsOnlyWrites);
     }
 
     private void adaptDeleteSize(int keyCount, @Nullable Kind failure, boolean slow) {

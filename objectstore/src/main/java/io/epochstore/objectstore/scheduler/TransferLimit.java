@@ -22,8 +22,10 @@ final class TransferLimit {
     private static final long MIN_WINDOW_NANOS = 250_000_000;
     private static final long MAX_WINDOW_NANOS = 1_000_000_000;
 
-    /** Halving the bytes has had an effect if at most this fraction of the latency remains. */
-    private static final double CURED_LATENCY_FRACTION = 0.8;
+    /** Halving the bytes this many times has had an effect if at most the following fraction of the latency remains. */
+    private static final int TEST_DECREASE_COUNT = 3;
+
+    private static final double CURED_LATENCY_FRACTION = 0.6;
 
     private static final double GROWTH_FACTOR = 1.1;
 
@@ -32,10 +34,11 @@ final class TransferLimit {
     private long baselineNanos = 50_000_000;
 
     private long changeNanos;
-    private long previousLimitBytes;
 
-    /** The latency that caused the decrease under test, or 0. */
-    private long previousLatencyNanos;
+    // The current series of decreases.
+    private int decreaseCount;
+    private long initialLimitBytes;
+    private long peakLatencyNanos;
 
     private long windowStartNanos;
     private int sampleCount;
@@ -62,7 +65,7 @@ final class TransferLimit {
 
     void removeBytes(long sizeBytes, long startNanos, long nowNanos) {
         // A decrease takes effect only when the excess that was in flight has drained.
-        if (previousLatencyNanos > 0 && inFlightBytes > limitBytes && startNanos - windowStartNanos < 0) {
+        if (decreaseCount > 0 && inFlightBytes > limitBytes && startNanos - windowStartNanos < 0) {
             changeNanos = nowNanos;
             sampleCount = 0;
             minLatencyNanos = Long.MAX_VALUE;
@@ -71,7 +74,7 @@ final class TransferLimit {
         if (nowNanos - windowStartNanos > 10 * MAX_WINDOW_NANOS) {
             // There are no appends to protect.
             limitBytes = MAX_BYTES;
-            previousLatencyNanos = 0;
+            decreaseCount = 0;
             startWindow(nowNanos);
         }
     }
@@ -95,15 +98,22 @@ final class TransferLimit {
         if (minLatencyNanos <= 2 * baselineNanos + TOLERATED_DELAY_NANOS) {
             baselineNanos = Math.min(baselineNanos, (baselineNanos + minLatencyNanos) / 2);
             limitBytes = Math.min(MAX_BYTES, (long) (limitBytes * GROWTH_FACTOR));
-            previousLatencyNanos = 0;
-        } else if (previousLatencyNanos > 0 && minLatencyNanos > CURED_LATENCY_FRACTION * previousLatencyNanos) {
+            decreaseCount = 0;
+            return;
+        }
+        if (decreaseCount == 0) {
+            initialLimitBytes = limitBytes;
+            peakLatencyNanos = 0;
+        }
+        peakLatencyNanos = Math.max(peakLatencyNanos, minLatencyNanos);
+        boolean tested = decreaseCount >= TEST_DECREASE_COUNT || peakBytes <= MIN_BYTES;
+        if (tested && minLatencyNanos > CURED_LATENCY_FRACTION * peakLatencyNanos) {
             baselineNanos = minLatencyNanos;
-            limitBytes = previousLimitBytes;
-            previousLatencyNanos = 0;
-        } else if (peakBytes > MIN_BYTES) {
-            previousLimitBytes = limitBytes;
-            previousLatencyNanos = minLatencyNanos;
+            limitBytes = initialLimitBytes;
+            decreaseCount = 0;
+        } else {
             limitBytes = Math.max(MIN_BYTES, Math.min(limitBytes, peakBytes) / 2);
+            decreaseCount++;
             changeNanos = nowNanos;
         }
     }
