@@ -15,10 +15,8 @@ final class BucketLimits {
     /** One DELETE takes the tokens of at most this period, during which log PUTs may have to wait. */
     private static final double DELETE_SECONDS = 0.025;
 
-    /** The store limits only writes if it throttles them this many times as often as reads. */
-    private static final int WRITE_LIMIT_RATIO = 4;
-
-    private static final int SMOOTHING_RESPONSES = 32;
+    /** For this long after reads were throttled, throttled writes count against the limit for all requests. */
+    private static final long SHARED_LIMIT_NANOS = 10_000_000_000L;
 
     private final IntSupplier maxConnections;
     private final Multiset<RequestClass> inFlight = EnumMultiset.create(RequestClass.class);
@@ -30,8 +28,7 @@ final class BucketLimits {
     /** Follows throttled reads. It covers writes too, so that reads yield to them if the store has one limit for both. */
     private final RateLimit totalRate;
 
-    private double throttledReadFraction;
-    private double throttledWriteFraction;
+    private long readOverloadNanos;
     private int maxDeleteKeys = ObjectStore.MAX_DELETE_KEYS;
 
     BucketLimits(IntSupplier maxConnections, long nowNanos) {
@@ -53,9 +50,9 @@ final class BucketLimits {
         return Math.min(writeRate.getRate(), totalRate.getRate());
     }
 
-    void refillTokens(long nowNanos, boolean clientsWait) {
-        writeRate.refillTokens(nowNanos, clientsWait);
-        totalRate.refillTokens(nowNanos, clientsWait);
+    void refillTokens(long nowNanos, long appendWaitNanos) {
+        writeRate.refillTokens(nowNanos, appendWaitNanos);
+        totalRate.refillTokens(nowNanos, appendWaitNanos);
     }
 
     /** Returns the time until an exhausted rate has a token, or {@link Long#MAX_VALUE} if none is exhausted. */
@@ -107,23 +104,27 @@ final class BucketLimits {
             transfers.recordLogPut(request.sizeBytes, startNanos, nowNanos);
         }
 
-        adaptRates(request, startNanos, nowNanos, failure == Kind.THROTTLED);
+        adaptRates(request, nowNanos, failure == Kind.THROTTLED);
         if (request instanceof Request.Delete) {
             adaptDeleteSize(request.getCost(), failure, nowNanos - startNanos >= SLOW_ATTEMPT_NANOS);
         }
     }
 
-    private void adaptRates(Request<?> request, long startNanos, long nowNanos, boolean throttled) {
-        double sample = throttled ? 1 : 0;
-        boolean limitsOnlyWrites = false;
+    private void adaptRates(Request<?> request, long nowNanos, boolean throttled) {
+        int cost = request.getCost();
         if (request.isWrite()) {
-            throttledWriteFraction += (sample - throttledWriteFraction) / SMOOTHING_RESPONSES;
-            limitsOnlyWrites = throttledWriteFraction > WRITE_LIMIT_RATIO * throttledReadFraction;
-            writeRate.recordResponse(startNanos, nowNanos, request.getCost(), throttled && limitsOnlyWrites);
-        } else {
-            throttledReadFraction += (sample - throttledReadFraction) / SMOOTHING_RESPONSES;
+            boolean sharesLimit = totalRate.isLimited() && nowNanos - readOverloadNanos < SHARED_LIMIT_NANOS;
+            if (!throttled || sharesLimit) {
+                totalRate.recordResponse(nowNanos, cost, throttled, false);
+            }
+            if (!throttled || !sharesLimit) {
+                writeRate.recordResponse(nowNanos, cost, throttled, false);
+            }
+        } else if (totalRate.recordResponse(nowNanos, cost, throttled, writeRate.isLimited())) {
+            // Reads would take whatever a separate limit made the writes give up.
+            writeRate.removeLimit();
+            readOverloadNanos = nowNanos;
         }
-        totalRate.recordResponse(startNanos, nowNanos, request.getCost(), throttled && !limitsOnlyWrites);
     }
 
     private void adaptDeleteSize(int keyCount, @Nullable Kind failure, boolean slow) {

@@ -1,88 +1,172 @@
 package io.epochstore.objectstore.scheduler;
 
-/** A token bucket whose rate a {@link RateController} sets from the store's responses. Not thread-safe. */
+/**
+ * A token bucket whose rate follows what a throttling store accepts. It has no limit until then. Not thread-safe.
+ *
+ * <p>Throttling that is not {@linkplain ThrottlingFilter noise} lowers the rate at once to just below the mean accepted
+ * rate, in steps that grow while it continues. The rate grows only while requests wait for it: ever faster as long as
+ * nothing is throttled, and with the wait of log PUTs, which evens out the latency of the nodes that share the bucket.
+ * See journal/store-scheduler.md.
+ */
 final class RateLimit {
     private static final double NANOS_PER_SECOND = 1e9;
+
+    static final double MIN_RATE = 8;
+
+    private static final double MAX_RATE = 100_000;
+    private static final long EXPIRY_NANOS = 60_000_000_000L;
 
     /** The tokens of this period can be saved up, and as many can be borrowed. */
     private static final double BURST_SECONDS = 0.1;
 
-    private static final long MIN_WINDOW_NANOS = 200_000_000;
-    private static final int MIN_WINDOW_RESPONSES = 8;
+    /** The time constant of the mean accepted rate. */
+    private static final double SMOOTHING_SECONDS = 2;
 
-    private final RateController controller = new RateController();
+    /** The responses to one burst cause one decrease. */
+    private static final double MIN_DECREASE_INTERVAL_SECONDS = 0.05;
+
+    /** The time constant of {@link #recentDecreaseCount}, with whose square a decrease grows between the two bounds. */
+    private static final double RECENT_SECONDS = 0.5;
+
+    private static final double DECREASE_COEFFICIENT = 0.0064;
+    private static final double MIN_DECREASE_FRACTION = 0.04;
+    private static final double MAX_DECREASE_FRACTION = 0.25;
+
+    /** After this long without throttling, the rate grows by its own size each second. */
+    private static final double ACCELERATION_SECONDS = 4.5;
+
+    /** The wait of a log PUT at which the urgency of growth is 1. The urgency follows the square of the wait. */
+    private static final double APPEND_WAIT_SECONDS = 0.7;
+
+    private static final double MAX_URGENCY = 2;
+    private static final double MAX_URGENT_GROWTH = 0.4;
+    private static final double HEAVY_FRACTION = 0.15;
+
+    /** Each probe for a higher rate gets some appends throttled, so it takes longer while only other work waits. */
+    private static final double BACKGROUND_SLOWDOWN = 1.5;
+
+    private final ThrottlingFilter filter;
+
+    private double rate = Double.POSITIVE_INFINITY;
     private double balance;
     private long refillNanos;
 
-    /** Attempts that started earlier say nothing about the effect of the last large decrease. */
+    private double acceptedRate;
+    private long responseNanos;
     private long decreaseNanos;
+    private double recentDecreaseCount;
 
-    private long windowStartNanos;
-    private int responseCount;
-    private int throttledCount;
-    private long sentCost;
+    /** For how long the rate has delayed requests since the last decrease. */
     private double waitedSeconds;
 
     RateLimit(long nowNanos) {
+        filter = new ThrottlingFilter(nowNanos);
         decreaseNanos = nowNanos;
-        windowStartNanos = nowNanos;
+        responseNanos = nowNanos;
     }
 
     /** Returns the tokens per second, which may be infinite. */
     double getRate() {
-        return controller.getRate();
+        return rate;
+    }
+
+    boolean isLimited() {
+        return rate < MAX_RATE;
     }
 
     boolean hasToken(boolean mayBorrow) {
-        return !controller.isLimited() || balance >= (mayBorrow ? -getRate() * BURST_SECONDS : 0);
+        return !isLimited() || balance >= (mayBorrow ? -rate * BURST_SECONDS : 0);
     }
 
     /** Returns the time until a request needs no borrowed token, or {@link Long#MAX_VALUE} if it needs none now. */
     long getRefillDelayNanos() {
-        return hasToken(false) ? Long.MAX_VALUE : (long) (-balance / getRate() * NANOS_PER_SECOND) + 1;
+        return hasToken(false) ? Long.MAX_VALUE : (long) (-balance / rate * NANOS_PER_SECOND) + 1;
     }
 
     void takeTokens(int cost) {
-        if (controller.isLimited()) {
+        if (isLimited()) {
             balance -= cost;
         }
     }
 
-    /** {@code clientsWait} tells whether more than background work has waited since the last call. */
-    void refillTokens(long nowNanos, boolean clientsWait) {
-        if (controller.isLimited()) {
-            double rate = getRate();
-            double seconds = (nowNanos - refillNanos) / NANOS_PER_SECOND;
-            // Each probe for a higher rate gets some appends throttled, so background work alone probes more slowly.
-            waitedSeconds += Math.clamp(-balance / rate, 0, seconds) / (clientsWait ? 1 : 2);
-            balance = Math.min(rate * BURST_SECONDS, balance + rate * seconds);
-        } else {
-            balance = 0;
-        }
-        refillNanos = nowNanos;
-    }
-
-    /** Records the response to an attempt that took {@code cost} tokens. */
-    void recordResponse(long startNanos, long nowNanos, int cost, boolean throttled) {
-        if (startNanos - decreaseNanos < 0) {
+    /** {@code appendWaitNanos} is the age of the next log PUT or permit in the queue, or 0. */
+    void refillTokens(long nowNanos, long appendWaitNanos) {
+        if (!isLimited()) {
             return;
         }
-        responseCount++;
-        throttledCount += throttled ? 1 : 0;
-        // Without a limit, one DELETE can be far larger than what the store accepts during a window.
-        sentCost += controller.isLimited() ? cost : 1;
-        if (nowNanos - windowStartNanos >= MIN_WINDOW_NANOS && responseCount >= MIN_WINDOW_RESPONSES) {
-            double seconds = (nowNanos - windowStartNanos) / NANOS_PER_SECOND;
-            var window =
-                    new RateController.Window(seconds, waitedSeconds, sentCost / seconds, responseCount, throttledCount);
-            if (controller.adaptRate(window)) {
-                decreaseNanos = nowNanos;
-            }
-            windowStartNanos = nowNanos;
-            responseCount = 0;
-            throttledCount = 0;
-            sentCost = 0;
-            waitedSeconds = 0;
+        double seconds = (nowNanos - refillNanos) / NANOS_PER_SECOND;
+        double growthSeconds =
+                Math.clamp(-balance / rate, 0, seconds) / (appendWaitNanos > 0 ? 1 : BACKGROUND_SLOWDOWN);
+        balance = Math.min(rate * BURST_SECONDS, balance + rate * seconds);
+        refillNanos = nowNanos;
+
+        increaseRate(growthSeconds, square(appendWaitNanos / NANOS_PER_SECOND / APPEND_WAIT_SECONDS));
+        if (rate >= MAX_RATE || nowNanos - decreaseNanos > EXPIRY_NANOS) {
+            removeLimit();
         }
+    }
+
+    /**
+     * Records the response to an attempt that took {@code cost} tokens, and returns whether it is evidence of overload.
+     *
+     * @param suspected whether other requests have already shown that the store has a limit
+     */
+    boolean recordResponse(long nowNanos, int cost, boolean throttled, boolean suspected) {
+        double seconds = (nowNanos - responseNanos) / NANOS_PER_SECOND;
+        acceptedRate = (acceptedRate * SMOOTHING_SECONDS + (throttled ? 0 : cost)) / (SMOOTHING_SECONDS + seconds);
+        responseNanos = nowNanos;
+        ThrottlingFilter.Evidence evidence =
+                filter.classifyResponse(nowNanos, cost, throttled, suspected || isLimited());
+        switch (evidence) {
+            case NO_EVIDENCE -> {}
+            case OVERLOAD -> decreaseRate(nowNanos);
+            case NOISE -> restoreRate();
+        }
+        return evidence == ThrottlingFilter.Evidence.OVERLOAD;
+    }
+
+    void removeLimit() {
+        rate = Double.POSITIVE_INFINITY;
+    }
+
+    private void increaseRate(double seconds, double urgency) {
+        waitedSeconds += seconds * square(1 + Math.min(urgency, MAX_URGENCY));
+        double acceleration = square(square(Math.min(1, waitedSeconds / ACCELERATION_SECONDS)));
+        // Growth that balanced heavy throttling would keep the filter from testing a lower rate.
+        double maxUrgentGrowth = MAX_URGENT_GROWTH * Math.max(0, 1 - filter.getRecentFraction() / HEAVY_FRACTION);
+        double growthPerSecond =
+                acceleration * (1 + Math.min(urgency, MAX_URGENCY)) + Math.min(urgency, maxUrgentGrowth);
+        rate *= 1 + growthPerSecond * seconds;
+    }
+
+    private void restoreRate() {
+        rate = Math.max(rate, filter.getRateBeforeNoise());
+        acceptedRate = rate * (1 - filter.getNoiseFraction());
+        waitedSeconds = ACCELERATION_SECONDS / 2;
+    }
+
+    private void decreaseRate(long nowNanos) {
+        double seconds = (nowNanos - decreaseNanos) / NANOS_PER_SECOND;
+        if (seconds < MIN_DECREASE_INTERVAL_SECONDS) {
+            return;
+        }
+        if (!isLimited()) {
+            balance = 0;
+            refillNanos = nowNanos;
+        }
+        recentDecreaseCount = 1 + recentDecreaseCount * StrictMath.exp(-seconds / RECENT_SECONDS);
+        double decreaseFraction = Math.clamp(
+                DECREASE_COEFFICIENT * recentDecreaseCount * recentDecreaseCount,
+                MIN_DECREASE_FRACTION,
+                MAX_DECREASE_FRACTION);
+        double baseRate = Math.min(rate, acceptedRate / (1 - filter.getNoiseFraction()));
+        rate = Math.max(MIN_RATE, baseRate * (1 - decreaseFraction));
+        balance = Math.min(balance, 0);
+        waitedSeconds = 0;
+        decreaseNanos = nowNanos;
+    }
+
+    private static double square(double value) {
+        return value * value;
     }
 }

@@ -39,11 +39,6 @@ public enum RequestClass {
         new RequestTag(this, RequestTag.NO_TENANT).run(action);
     }
 
-    /** Returns whether no client waits for this class. */
-    boolean isBackground() {
-        return compareTo(COMPACTION) >= 0;
-    }
-
     /** Returns whether no append depends on this class, so that {@link TransferLimit} may delay it. */
     boolean isDeferrable() {
         return compareTo(CHECKPOINT) > 0;

@@ -32,7 +32,6 @@ final class RequestQueue {
     private final Map<RequestClass, ClassQueue> writeQueues = new EnumMap<>(RequestClass.class);
     private final List<ClassQueue> queuesByPriority = new ArrayList<>();
     private int requestCount;
-    private int backgroundCount;
 
     RequestQueue() {
         for (RequestClass requestClass : RequestClass.values()) {
@@ -46,21 +45,22 @@ final class RequestQueue {
         return requestCount;
     }
 
-    boolean hasForegroundRequests() {
-        return requestCount > backgroundCount;
+    /** Returns the age of the next log PUT or permit, or 0 if none waits. */
+    long getAppendWaitNanos(long nowNanos) {
+        Request<?> request =
+                requireNonNull(writeQueues.get(RequestClass.APPEND)).peekRequest();
+        return request == null ? 0 : nowNanos - request.submitNanos;
     }
 
     void addRequest(Request<?> request) {
         getQueue(request).addRequest(request);
         requestCount++;
-        backgroundCount += request.getEffectiveClass().isBackground() ? 1 : 0;
     }
 
     /** Removes {@code request}, whose effective class must be the one with which it was added. */
     void removeRequest(Request<?> request) {
         getQueue(request).removeRequest(request);
         requestCount--;
-        backgroundCount -= request.getEffectiveClass().isBackground() ? 1 : 0;
     }
 
     /** Charges the class of {@code request} for an attempt, and ends the turn of its tenant and session. */

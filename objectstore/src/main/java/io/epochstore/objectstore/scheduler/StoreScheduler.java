@@ -115,7 +115,7 @@ public final class StoreScheduler {
     }
 
     public synchronized Load getLoad() {
-        limits.refillTokens(environment.clock().nanoTime(), queue.hasForegroundRequests());
+
         return limits.getLoad(queue.getRequestCount());
     }
 
@@ -150,7 +150,7 @@ public final class StoreScheduler {
             session.hasPermit = false;
             return startAttempt(request, nowNanos);
         }
-        limits.refillTokens(nowNanos, queue.hasForegroundRequests());
+        limits.refillTokens(nowNanos, queue.getAppendWaitNanos(nowNanos));
         if (queue.getRequestCount() == 0 && limits.canStart(request, true)) {
             limits.takeTokens(request);
             return startAttempt(request, nowNanos);
@@ -171,7 +171,7 @@ public final class StoreScheduler {
             return null;
         }
         long nowNanos = environment.clock().nanoTime();
-        limits.refillTokens(nowNanos, queue.hasForegroundRequests());
+        limits.refillTokens(nowNanos, queue.getAppendWaitNanos(nowNanos));
         Request<?> request = queue.selectRequest(limits);
         dispatching = request != null;
         if (request == null) {

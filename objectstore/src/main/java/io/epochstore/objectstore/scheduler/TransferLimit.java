@@ -22,12 +22,16 @@ final class TransferLimit {
     private static final long MIN_WINDOW_NANOS = 250_000_000;
     private static final long MAX_WINDOW_NANOS = 1_000_000_000;
 
-    /** Halving the bytes this many times has had an effect if at most the following fraction of the latency remains. */
-    private static final int TEST_DECREASE_COUNT = 3;
+    /** Decreases by this factor in all have had an effect if at most the following fraction of the latency remains. */
+    private static final double TEST_FACTOR = 0.2;
 
     private static final double CURED_LATENCY_FRACTION = 0.6;
 
-    private static final double GROWTH_FACTOR = 1.1;
+    /** A decrease aims at this fraction of the tolerated latency. */
+    private static final double TARGET_FRACTION = 0.7;
+
+    private static final double MIN_DECREASE_FACTOR = 0.25;
+    private static final double MAX_GROWTH = 0.3;
 
     private long limitBytes = MAX_BYTES;
     private long inFlightBytes;
@@ -36,7 +40,7 @@ final class TransferLimit {
     private long changeNanos;
 
     // The current series of decreases.
-    private int decreaseCount;
+    private double cumulativeFactor = 1;
     private long initialLimitBytes;
     private long peakLatencyNanos;
 
@@ -65,7 +69,7 @@ final class TransferLimit {
 
     void removeBytes(long sizeBytes, long startNanos, long nowNanos) {
         // A decrease takes effect only when the excess that was in flight has drained.
-        if (decreaseCount > 0 && inFlightBytes > limitBytes && startNanos - windowStartNanos < 0) {
+        if (cumulativeFactor < 1 && inFlightBytes > limitBytes && startNanos - windowStartNanos < 0) {
             changeNanos = nowNanos;
             sampleCount = 0;
             minLatencyNanos = Long.MAX_VALUE;
@@ -74,7 +78,7 @@ final class TransferLimit {
         if (nowNanos - windowStartNanos > 10 * MAX_WINDOW_NANOS) {
             // There are no appends to protect.
             limitBytes = MAX_BYTES;
-            decreaseCount = 0;
+            cumulativeFactor = 1;
             startWindow(nowNanos);
         }
     }
@@ -95,25 +99,28 @@ final class TransferLimit {
     }
 
     private void adaptLimit(long nowNanos) {
-        if (minLatencyNanos <= 2 * baselineNanos + TOLERATED_DELAY_NANOS) {
+        long maxLatencyNanos = 2 * baselineNanos + TOLERATED_DELAY_NANOS;
+        if (minLatencyNanos <= maxLatencyNanos) {
             baselineNanos = Math.min(baselineNanos, (baselineNanos + minLatencyNanos) / 2);
-            limitBytes = Math.min(MAX_BYTES, (long) (limitBytes * GROWTH_FACTOR));
-            decreaseCount = 0;
+            double headroom = 1 - (double) minLatencyNanos / maxLatencyNanos;
+            limitBytes = Math.min(MAX_BYTES, (long) (limitBytes * (1 + MAX_GROWTH * headroom * headroom)));
+            cumulativeFactor = 1;
             return;
         }
-        if (decreaseCount == 0) {
+        if (cumulativeFactor == 1) {
             initialLimitBytes = limitBytes;
             peakLatencyNanos = 0;
         }
         peakLatencyNanos = Math.max(peakLatencyNanos, minLatencyNanos);
-        boolean tested = decreaseCount >= TEST_DECREASE_COUNT || peakBytes <= MIN_BYTES;
+        boolean tested = cumulativeFactor <= TEST_FACTOR || peakBytes <= MIN_BYTES;
         if (tested && minLatencyNanos > CURED_LATENCY_FRACTION * peakLatencyNanos) {
             baselineNanos = minLatencyNanos;
             limitBytes = initialLimitBytes;
-            decreaseCount = 0;
+            cumulativeFactor = 1;
         } else {
-            limitBytes = Math.max(MIN_BYTES, Math.min(limitBytes, peakBytes) / 2);
-            decreaseCount++;
+            double factor = Math.max(MIN_DECREASE_FACTOR, TARGET_FRACTION * maxLatencyNanos / minLatencyNanos);
+            limitBytes = Math.max(MIN_BYTES, (long) (Math.min(limitBytes, peakBytes) * factor));
+            cumulativeFactor *= factor;
             changeNanos = nowNanos;
         }
     }

@@ -52,7 +52,8 @@ final class ModelBucket extends ForwardingObjectStore {
     }
 
     @Override
-    public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler callerScheduler) {
+    public CompletableFuture<Optional<ObjectContent>> readAsync(
+            String key, ByteRange range, Scheduler callerScheduler) {
         return sendRequest(limitsReads ? 1 : 0, range.getEndOffset(Long.MAX_VALUE), Optional.empty());
     }
 

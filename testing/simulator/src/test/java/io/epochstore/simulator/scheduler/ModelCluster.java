@@ -147,13 +147,14 @@ final class ModelCluster {
             long endMillis = simulation.getTimeMillis();
             chunkStartMillis = endMillis;
             int sizeBytes = Math.clamp((endMillis - startMillis) * bytesPerMilliPerContainer, 1, ZEROS.capacity());
-            lastCommit = session.createAsync("log", ZEROS.slice(0, sizeBytes), tasks).runAfterBoth(lastCommit, () -> {
-                commitCount++;
-                garbageCount++;
-                for (long millis = startMillis; millis < endMillis; millis += APPEND_INTERVAL_MILLIS) {
-                    latenciesMillis.add(simulation.getTimeMillis() - millis);
-                }
-            });
+            lastCommit = session.createAsync("log", ZEROS.slice(0, sizeBytes), tasks)
+                    .runAfterBoth(lastCommit, () -> {
+                        commitCount++;
+                        garbageCount++;
+                        for (long millis = startMillis; millis < endMillis; millis += APPEND_INTERVAL_MILLIS) {
+                            latenciesMillis.add(simulation.getTimeMillis() - millis);
+                        }
+                    });
         }
 
         private void writeCheckpoint() {

@@ -1,9 +1,5 @@
 package io.epochstore.simulator.scheduler;
 
-import io.epochstore.simulator.TrackingAllocator;
-import io.epochstore.simulator.StoreFault;
-import io.epochstore.simulator.SimulatedObjectStore;
-import io.epochstore.simulator.Simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +11,11 @@ import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.StoreScheduler;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.simulator.SimulatedObjectStore;
+import io.epochstore.simulator.Simulation;
+import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
+import io.epochstore.simulator.TrackingAllocator;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
