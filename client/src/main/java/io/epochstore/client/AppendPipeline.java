@@ -109,7 +109,7 @@ final class AppendPipeline {
      * connection is blocked, use the bulk connections in rotation.
      */
     ContainerAppendQueue selectQueue(int containerId, boolean bulkWriter) {
-        ContainerAppendQueue shared = getQueue(containerId, Connection.SHARED_INDEX);
+        ContainerAppendQueue shared = getQueue(containerId, Connection.APPEND_INDEX);
         if (!bulkWriter && !shared.isStreamBlocked()) {
             return shared;
         }

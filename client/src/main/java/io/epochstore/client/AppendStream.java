@@ -13,7 +13,8 @@ import java.util.Set;
 
 /**
  * The append stream of one connection. It takes appends from its containers' queues in round-robin order, only as fast as
- * gRPC flow control accepts them, and ends when its last queue detaches. Confined to the event loop.
+ * flow control accepts them. When its last queue detaches, it ends unless it is idle, so that an abandoned request is not sent,
+ * and a refused one costs no new connection. Confined to the event loop.
  */
 final class AppendStream implements NodeCall.Handler<AppendResponse> {
     private final AppendPipeline pipeline;
@@ -22,6 +23,7 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
     private final NodeCall<AppendRequest, AppendResponse> call;
     private final Set<ContainerAppendQueue> attachedQueues = new LinkedHashSet<>();
     private final Set<ContainerAppendQueue> scheduledQueues = new LinkedHashSet<>();
+    private long unansweredCount;
     private boolean sendScheduled;
     private boolean blocked;
 
@@ -52,7 +54,7 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
     void detachQueue(ContainerAppendQueue queue) {
         attachedQueues.remove(queue);
         scheduledQueues.remove(queue);
-        if (attachedQueues.isEmpty()) {
+        if (attachedQueues.isEmpty() && (unansweredCount > 0 || !call.isReady())) {
             pipeline.removeStream(connection, this);
             call.cancel();
         }
@@ -71,6 +73,7 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
 
     @Override
     public void onResponse(AppendResponse response) {
+        unansweredCount -= response.getRepliesCount();
         if (response.getRepliesCount() > 0) {
             pipeline.getQueue(
                             ContainerAppendQueue.getContainerOfRequest(
@@ -120,7 +123,9 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
             }
         }
         if (!batch.isEmpty()) {
-            call.send(batch.toRequest());
+            AppendRequest request = batch.toRequest();
+            unansweredCount += request.getAppendsCount();
+            call.send(request);
             blocked = !call.isReady();
         }
         scheduleSend();

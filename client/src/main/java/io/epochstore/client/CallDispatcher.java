@@ -3,19 +3,25 @@ package io.epochstore.client;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.epochstore.protocol.ClusterIdInterceptor;
+import io.epochstore.client.frame.FrameClientCall;
+import io.epochstore.client.frame.MessageCodec;
+import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,13 +32,19 @@ import org.slf4j.LoggerFactory;
  */
 final class CallDispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(CallDispatcher.class);
-    private static final int SEND_BUFFER_BYTES = 4 << 20;
-    private static final CallOptions CALL_OPTIONS = CallOptions.DEFAULT.withOnReadyThreshold(SEND_BUFFER_BYTES);
+    private static final CallOptions CALL_OPTIONS =
+            CallOptions.DEFAULT.withOnReadyThreshold(FrameClientCall.SEND_BUFFER_BYTES);
+    private static final Status CONNECTION_CLOSED =
+            Status.UNAVAILABLE.withDescription("the client closed the connection");
 
     private final EventLoop loop;
     private final NodeTransport transport;
     private final Set<PendingWork> pendingWork = new LinkedHashSet<>();
     private final Map<String, OwnerPath> ownerPaths = new HashMap<>();
+
+    /** The latest call of each connection that uses the frame transport. */
+    private final Map<Connection, FrameClientCall<?, ?>> frameCalls = new HashMap<>();
+
     private @Nullable String clusterId;
     private @Nullable ClusterView cluster;
     private boolean closed;
@@ -76,19 +88,33 @@ final class CallDispatcher {
         // A watch learns the node's cluster from its first update instead, and can thus tell a foreign node from a
         // failed one.
         if (clusterId != null && !method.equals(RoutingServiceGrpc.getWatchRoutesMethod())) {
-            headers.put(ClusterIdInterceptor.CLUSTER_ID_HEADER, clusterId);
+            headers.put(CallHeaders.CLUSTER_ID, clusterId);
         }
         if (target.forwardedNodeId() != null) {
             headers.put(Routing.FORWARD_TO_HEADER, target.forwardedNodeId());
         }
-        Connection key = target.connection();
         return new NodeCall<>(
-                loop,
-                key.address(),
-                () -> transport.getChannel(key.address(), key.index()).newCall(method, CALL_OPTIONS),
-                headers,
-                handler,
-                observer);
+                loop, target.connection().address(), () -> createCall(target, method), headers, handler, observer);
+    }
+
+    /** Appends and subscriptions use frames unless they are forwarded, and so do the pings that monitor their connections. */
+    private <Q, R> ClientCall<Q, R> createCall(CallTarget target, MethodDescriptor<Q, R> method) {
+        Connection key = target.connection();
+        Supplier<ClientCall<Q, R>> grpcCall =
+                () -> transport.getChannel(key.address(), key.index()).newCall(method, CALL_OPTIONS);
+        if (target.forwardedNodeId() != null) {
+            return grpcCall.get();
+        }
+        FrameClientCall<?, ?> current = frameCalls.get(key);
+        if (current != null && current.hasSocket() && method.equals(SegmentServiceGrpc.getPingMethod())) {
+            return current.createPing();
+        }
+        Optional<FrameClientCall<Q, R>> frameCall = MessageCodec.findCodec(method)
+                .flatMap(codec -> transport
+                        .createSocket(key.address())
+                        .map(socket -> new FrameClientCall<>(codec, socket, transport, grpcCall)));
+        frameCall.ifPresent(call -> frameCalls.put(key, call));
+        return frameCall.isPresent() ? frameCall.get() : grpcCall.get();
     }
 
     /** See {@link NodeTransport#retainChannels}. */
@@ -97,11 +123,13 @@ final class CallDispatcher {
                 .entrySet()
                 .removeIf(path ->
                         !addresses.contains(path.getKey()) && !path.getValue().isActive());
+        frameCalls.values().removeIf(call -> !call.hasSocket());
         transport.retainChannels(addresses);
     }
 
     /** See {@link NodeTransport#resetChannel}. */
     void resetConnection(Connection connection) {
+        Optional.ofNullable(frameCalls.remove(connection)).ifPresent(call -> call.closeCall(CONNECTION_CLOSED));
         transport.resetChannel(connection.address(), connection.index());
     }
 
@@ -134,6 +162,7 @@ final class CallDispatcher {
         closed = true;
         failPendingWork(UnavailableException.forClosedClient());
         ownerPaths.values().forEach(OwnerPath::stopMonitoring);
+        frameCalls.values().forEach(call -> call.closeCall(CONNECTION_CLOSED));
         transport.close();
     }
 

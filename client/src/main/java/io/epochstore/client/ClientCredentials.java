@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.protocol.CallHeaders;
 import io.grpc.CallCredentials;
 import io.grpc.ChannelCredentials;
 import io.grpc.CompositeChannelCredentials;
@@ -16,8 +17,6 @@ import java.util.regex.Pattern;
 
 /** Creates the argument of {@link ClientConfig#setCredentials}. The host names of nodes are always verified. */
 public final class ClientCredentials {
-    private static final Metadata.Key<String> AUTHORIZATION =
-            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
     private static final Pattern TOKEN_PATTERN = Pattern.compile("[!-~]{1,4096}");
 
     private ClientCredentials() {}
@@ -53,7 +52,7 @@ public final class ClientCredentials {
             @Override
             public void applyRequestMetadata(RequestInfo request, Executor executor, MetadataApplier applier) {
                 Metadata headers = new Metadata();
-                headers.put(AUTHORIZATION, "Bearer " + token);
+                headers.put(CallHeaders.AUTHORIZATION, "Bearer " + token);
                 applier.apply(headers);
             }
         });

@@ -1,7 +1,9 @@
 package io.epochstore.client;
 
+import io.epochstore.client.frame.NodeSocket;
 import io.grpc.Channel;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -42,6 +44,11 @@ public interface NodeTransport {
      * {@code connectionIndex} may overtake each other. Called on the event loop, for each call.
      */
     Channel getChannel(String address, int connectionIndex);
+
+    /** Returns an unconnected socket for the frame transport, or empty if calls to {@code address} need gRPC. */
+    default Optional<NodeSocket> createSocket(String address) {
+        return Optional.empty();
+    }
 
     /** Closes one channel at once and fails its calls. The next {@link #getChannel} connects again. */
     default void resetChannel(String address, int connectionIndex) {}

@@ -264,6 +264,7 @@ final class RouteWatcher implements ClusterView {
             // After a partition, TCP's retransmission backoff keeps a connection silent for up to as long again.
             if (!stale && connectedAddresses.remove(silentAddress)) {
                 dispatcher.resetIdleConnection(new Connection(silentAddress, Connection.SHARED_INDEX));
+                dispatcher.resetIdleConnection(new Connection(silentAddress, Connection.APPEND_INDEX));
             }
         }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.client.frame.PayloadParts;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.lang.ref.Reference;
@@ -180,7 +181,7 @@ public final class SegmentWriter implements AutoCloseable {
     }
 
     private CompletableFuture<AppendResult> submitReserved(ByteString payload, long expectedOffset) {
-        int crc32c = PayloadChecksum.computeCrc32c(payload);
+        int crc32c = PayloadParts.computeCrc32c(payload);
         synchronized (this) {
             if (closed || admissionFailure != null || session.getFailure() != null) {
                 pipeline.getBuffer().release(session.bufferAccount, payload.size());

@@ -63,7 +63,10 @@ final class SubscriptionStreams {
 
         private NodeStream(String address) {
             this.address = address;
-            call = dispatcher.startCall(address, SegmentServiceGrpc.getSubscribeMethod(), this);
+            call = dispatcher.startCall(
+                    new Connection(address, Connection.SUBSCRIPTION_INDEX),
+                    SegmentServiceGrpc.getSubscribeMethod(),
+                    this);
             call.requestAllResponses();
         }
 

@@ -1,10 +1,13 @@
 package io.epochstore.client;
 
 import com.google.common.base.Suppliers;
+import io.epochstore.client.frame.NodeSocket;
+import io.epochstore.client.frame.NodeSocketFactory;
 import io.grpc.Channel;
 import java.lang.ref.Cleaner;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -25,12 +28,16 @@ final class SystemTransport implements NodeTransport {
     private static final Supplier<Cleaner> CLEANER = Suppliers.memoize(Cleaner::create);
 
     private final ChannelPool channels;
+    private final NodeSocketFactory sockets;
+    private final boolean proxied;
     private final RandomGenerator random = new SecureRandom();
     private final ScheduledThreadPoolExecutor loop;
     private final ThreadPoolExecutor callbackExecutor;
 
     SystemTransport(ClientConfig config) {
         channels = new ChannelPool(config.credentials, config.proxy);
+        sockets = new NodeSocketFactory(config.credentials);
+        proxied = config.proxy != null;
         loop = new ScheduledThreadPoolExecutor(1, task -> createDaemonThread(task, "epochstore-client-loop"));
         loop.setRemoveOnCancelPolicy(true);
         loop.setKeepAliveTime(IDLE_THREAD_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -82,6 +89,11 @@ final class SystemTransport implements NodeTransport {
     }
 
     @Override
+    public Optional<NodeSocket> createSocket(String address) {
+        return proxied ? Optional.empty() : sockets.createSocket(address);
+    }
+
+    @Override
     public void resetChannel(String address, int connectionIndex) {
         channels.closeConnection(new Connection(address, connectionIndex));
     }
@@ -94,6 +106,7 @@ final class SystemTransport implements NodeTransport {
     @Override
     public void close() {
         channels.close();
+        sockets.close();
     }
 
     private static Thread createDaemonThread(Runnable task, String name) {

@@ -62,7 +62,7 @@ class CongestionTest extends ScriptedClusterFixture {
 
         AppendPipeline pipeline = client.getAppendPipeline();
         pipeline.getLoop()
-                .execute(() -> pipeline.getQueue(0, Connection.SHARED_INDEX)
+                .execute(() -> pipeline.getQueue(0, Connection.APPEND_INDEX)
                         .expireAppends(Duration.ZERO, betweenAppendsNanos));
         assertFailed(expired, OutcomeUnknownException.class);
 

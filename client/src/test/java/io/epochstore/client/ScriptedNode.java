@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
-import io.epochstore.protocol.ClusterIdInterceptor;
+import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AdminResponse;
@@ -45,6 +45,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.grpc.StatusException;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -93,8 +94,7 @@ final class ScriptedNode implements AutoCloseable {
                 .addService(new RoutingService())
                 .addService(new AdminService())
                 .addService(new SegmentService())
-                .intercept(new ClusterIdInterceptor(clusterId))
-                .intercept(new RefusalInterceptor())
+                .intercept(new RefusalInterceptor(clusterId))
                 .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
                 .build()
                 .start();
@@ -241,13 +241,24 @@ final class ScriptedNode implements AutoCloseable {
     }
 
     private final class RefusalInterceptor implements ServerInterceptor {
+        private final String clusterId;
+
+        RefusalInterceptor(String clusterId) {
+            this.clusterId = clusterId;
+        }
+
         @Override
         public <Q, R> ServerCall.Listener<Q> interceptCall(
                 ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
             String peerId = headers.get(Routing.FORWARD_TO_HEADER);
             Status status = peerId == null || reachablePeerIds.contains(peerId) ? callStatus : Status.UNAVAILABLE;
             if (status.isOk()) {
-                return next.startCall(call, headers);
+                try {
+                    CallHeaders.checkClusterId(headers.get(CallHeaders.CLUSTER_ID), clusterId);
+                    return next.startCall(call, headers);
+                } catch (StatusException refusal) {
+                    status = refusal.getStatus();
+                }
             }
             call.close(status, new Metadata());
             return new ServerCall.Listener<>() {};

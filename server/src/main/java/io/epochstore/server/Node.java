@@ -91,7 +91,7 @@ public final class Node implements AutoCloseable {
             ByteBufAllocator allocator) {
         var node = new Node(config, cluster, buckets, bucketConnector, eventLoops, allocator);
         try {
-            node.server.startServices(node.assembly.getServices());
+            node.server.startServices(node.assembly.getServices(), node.assembly.getFrameMethods());
             node.monitoring.startServing(node.httpListener);
             LOG.info("The status page is at {}", node.getStatusUrl());
             node.assembly.joinCluster(node.warmUp);

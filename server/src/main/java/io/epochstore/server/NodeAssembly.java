@@ -24,6 +24,7 @@ import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RoutingTable;
 import io.epochstore.server.identity.IdentityGuard;
+import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.metrics.NodeMetrics;
 import io.epochstore.server.monitoring.MonitoredNode;
 import io.epochstore.server.rpc.AdminService;
@@ -61,6 +62,7 @@ public final class NodeAssembly {
     private final IdentityGuard identity;
     private final RoutingService routingService;
     private final List<BindableService> services;
+    private final List<FrameMethod> frameMethods;
     private final ClientActivity clientActivity = new ClientActivity();
 
     /** Creates a stopped node, which reports {@code statusUrl} as the address of its status page. */
@@ -104,15 +106,17 @@ public final class NodeAssembly {
                 self.getNodeId(),
                 () -> coordinator.getView().assignment(),
                 platform.peerChannels()::openChannel);
+        var segmentService = new SegmentService(
+                router,
+                containers.getMemoryPool(),
+                containers.getAppendBudget(),
+                allocator,
+                platform.flushExecutor(),
+                scheduler,
+                clientActivity::recordDirectAppend);
+        this.frameMethods = segmentService.getFrameMethods();
         this.services = List.of(
-                forwarder.enableForwarding(new SegmentService(
-                        router,
-                        containers.getMemoryPool(),
-                        containers.getAppendBudget(),
-                        allocator,
-                        platform.flushExecutor(),
-                        scheduler,
-                        clientActivity::recordDirectAppend)),
+                forwarder.enableForwarding(segmentService),
                 forwarder.enableForwarding(adminService),
                 routingService,
                 peerService);
@@ -129,6 +133,10 @@ public final class NodeAssembly {
 
     public List<BindableService> getServices() {
         return services;
+    }
+
+    public List<FrameMethod> getFrameMethods() {
+        return frameMethods;
     }
 
     public ClientActivity getClientActivity() {

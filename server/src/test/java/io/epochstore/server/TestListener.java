@@ -1,6 +1,7 @@
 package io.epochstore.server;
 
 import io.epochstore.runtime.eventloop.EventLoopPool;
+import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.listener.ListenerLimits;
 import io.epochstore.server.listener.RpcServer;
 import io.epochstore.server.security.ListenerSecurity;
@@ -23,10 +24,11 @@ final class TestListener implements AutoCloseable {
     private final MeterRegistry registry = new SimpleMeterRegistry();
     private final RpcServer server;
 
-    TestListener(ListenerSecurity security, ListenerLimits limits, BindableService service) {
+    TestListener(
+            ListenerSecurity security, ListenerLimits limits, BindableService service, FrameMethod... frameMethods) {
         server = new RpcServer(new InetSocketAddress(HOST, 0), security, limits, CLUSTER_ID, eventLoops, allocator);
         server.registerMetrics(registry);
-        server.startServices(List.of(service));
+        server.startServices(List.of(service), List.of(frameMethods));
     }
 
     int getPort() {

@@ -2,9 +2,8 @@ package io.epochstore.server.listener;
 
 import io.epochstore.protocol.UserText;
 import io.epochstore.server.metrics.LogRateLimiter;
-import io.grpc.Grpc;
-import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.grpc.StatusException;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.atomic.LongAdder;
@@ -24,19 +23,19 @@ final class AccessRefusals {
     }
 
     /** Records the refusal of {@code call}, and returns its status. */
-    Status recordRefusal(ServerCall<?, ?> call, String reason) {
+    StatusException recordRefusal(SegmentGateway.CallStart call, String reason) {
         String description = UserText.sanitizeText(reason);
         refusalCount.increment();
         if (logLimiter.tryAcquire()) {
             LOG.warn(
                     "Refused the credentials of {} from {} with {}: {}; {} such refusals so far",
-                    call.getMethodDescriptor().getFullMethodName(),
-                    call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR),
+                    call.method().getFullMethodName(),
+                    call.remoteAddress(),
                     code,
                     description,
                     refusalCount.sum());
         }
-        return code.toStatus().withDescription(description);
+        return code.toStatus().withDescription(description).asException();
     }
 
     void registerMetrics(MeterRegistry registry) {

@@ -16,7 +16,7 @@ import java.io.InputStream;
  * Parses a request only after it has checked its size and counted its items, and retains no unknown field. Two bytes of either
  * would otherwise become an object of up to a hundred. Requests have repeated fields only at their top level. Thread-safe.
  */
-final class BoundedRequestParser<T> implements MethodDescriptor.Marshaller<T> {
+public final class BoundedRequestParser<T> implements MethodDescriptor.Marshaller<T> {
     private final Class<T> requestClass;
     private final Message prototype;
     private final Parser<? extends Message> parser;
@@ -30,7 +30,7 @@ final class BoundedRequestParser<T> implements MethodDescriptor.Marshaller<T> {
     }
 
     /** Replaces a generated marshaller. A method with a marshaller of its own applies the limits itself. */
-    static <T> MethodDescriptor.Marshaller<T> forMethod(MethodDescriptor<T, ?> method) {
+    public static <T> MethodDescriptor.Marshaller<T> forMethod(MethodDescriptor<T, ?> method) {
         return method.getRequestMarshaller() instanceof MethodDescriptor.PrototypeMarshaller<T> generated
                         && generated.getMessagePrototype() instanceof Message prototype
                 ? new BoundedRequestParser<>(generated.getMessageClass(), prototype, RequestLimit.forMethod(method))

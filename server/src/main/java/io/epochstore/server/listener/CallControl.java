@@ -56,9 +56,13 @@ public final class CallControl {
         try {
             step.run();
         } catch (RuntimeException | Error defect) {
-            aborter.accept(toStatus(defect));
+            abortCall(defect);
             throw defect;
         }
+    }
+
+    public void abortCall(Throwable defect) {
+        aborter.accept(toStatus(defect));
     }
 
     static Status toStatus(Throwable defect) {

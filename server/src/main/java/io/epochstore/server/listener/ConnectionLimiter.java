@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +24,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
     private final int maxConnections;
     private final ListenerBudgets budgets;
+    private final Consumer<Channel> initializer;
     private final LogRateLimiter logLimiter = new LogRateLimiter(System::nanoTime);
 
     /** Oldest first. Authorized connections are removed lazily. Guarded by this. */
@@ -34,10 +36,12 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
     /** Creates the limiter of a listener that has its own budgets. */
     public ConnectionLimiter(int maxConnections) {
-        this(maxConnections, ListenerBudgets.create(System::nanoTime));
+        this(maxConnections, ListenerBudgets.create(System::nanoTime), _ -> {});
     }
 
-    ConnectionLimiter(int maxConnections, ListenerBudgets budgets) {
+    /** {@code initializer} runs for each accepted connection, before the listener's child handler. */
+    ConnectionLimiter(int maxConnections, ListenerBudgets budgets, Consumer<Channel> initializer) {
+        this.initializer = initializer;
         this.maxConnections = maxConnections;
         this.budgets = budgets;
     }
@@ -59,6 +63,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
                                 connection,
                                 new AnonymousReadThrottle(connection.getMemory()),
                                 new ReadBufferCompactor());
+                initializer.accept(channel);
                 addConnection(connection);
                 channel.closeFuture().addListener(_ -> removeConnection(connection));
                 if (!connection.getMemory().tryOpen()) {

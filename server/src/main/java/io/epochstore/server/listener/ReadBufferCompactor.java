@@ -52,7 +52,7 @@ final class ReadBufferCompactor extends ChannelInboundHandlerAdapter {
         context.fireChannelRead(copyAndRelease(context.alloc(), bytes));
     }
 
-    private static ByteBuf copyAndRelease(ByteBufAllocator allocator, ByteBuf bytes) {
+    static ByteBuf copyAndRelease(ByteBufAllocator allocator, ByteBuf bytes) {
         ByteBuf copy = allocator.ioBuffer(bytes.readableBytes()).writeBytes(bytes);
         bytes.release();
         return copy;

@@ -1,18 +1,13 @@
 package io.epochstore.server.listener;
 
 import com.google.common.base.Throwables;
-import io.epochstore.protocol.ClusterIdInterceptor;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.memory.ListenerBudgets;
 import io.epochstore.server.security.ListenerSecurity;
-import io.epochstore.server.security.TlsIdentity;
 import io.grpc.BindableService;
-import io.grpc.InsecureServerCredentials;
 import io.grpc.Server;
-import io.grpc.ServerCredentials;
 import io.grpc.ServerServiceDefinition;
-import io.grpc.TlsServerCredentials;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
@@ -29,9 +24,10 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
-/** A node's gRPC listener. Services run on the event loops, so they must not block. Not thread-safe. */
+/** A node's listener for gRPC and for frames. Services run on the event loops, so they must not block. Not thread-safe. */
 public final class RpcServer implements AutoCloseable {
     /** Bounds what a client can have buffered here, per stream, while the node does not read. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
@@ -47,8 +43,8 @@ public final class RpcServer implements AutoCloseable {
 
     private final MutableHandlerRegistry registry = new MutableHandlerRegistry();
     private final HealthStatusManager health = new HealthStatusManager();
-    private final ListenerBudgets budgets = ListenerBudgets.create(System::nanoTime);
-    private final AccessInterceptor access;
+    private final List<FrameMethod> frameMethods = new CopyOnWriteArrayList<>();
+    private final SegmentGateway gateway;
     private final InetSocketAddress address;
     private final Server server;
     private boolean listening;
@@ -61,15 +57,13 @@ public final class RpcServer implements AutoCloseable {
             EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
         TransportLogFilter.installFilters();
-        this.access = new AccessInterceptor(security);
-        ServerCredentials credentials = security.getIdentity()
-                .map(RpcServer::createTlsCredentials)
-                .orElseGet(InsecureServerCredentials::create);
-        NettyServerBuilder builder = NettyServerBuilder.forAddress(
-                        address, MeteringNegotiator.wrapCredentials(credentials))
+        this.gateway = new SegmentGateway(security, clusterId, ListenerBudgets.create(System::nanoTime));
+        var protocols = new ListenerProtocols(security, gateway, frameMethods, eventLoops);
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(address, MeteringNegotiator.createCredentials())
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
-                .channelFactory(() -> createListener(limits.maxConnections()))
+                .channelFactory(() -> createListener(new ConnectionLimiter(
+                        limits.maxConnections(), gateway.getBudgets(), protocols::installSelector)))
                 .directExecutor()
                 .withChildOption(ChannelOption.ALLOCATOR, allocator)
                 .withChildOption(ChannelOption.WRITE_BUFFER_WATER_MARK, SOCKET_WRITE_BYTES)
@@ -85,8 +79,7 @@ public final class RpcServer implements AutoCloseable {
                 .keepAliveTime(30, TimeUnit.SECONDS)
                 .permitKeepAliveTime(5, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
-                .intercept(access)
-                .intercept(new ClusterIdInterceptor(clusterId))
+                .intercept(new AccessInterceptor(gateway))
                 .addService(guardCalls(health.getHealthService()))
                 .addService(guardCalls(ProtoReflectionServiceV1.newInstance()))
                 .fallbackHandlerRegistry(registry);
@@ -104,14 +97,14 @@ public final class RpcServer implements AutoCloseable {
         return server.getPort();
     }
 
-    public void startServices(List<BindableService> services) {
+    public void startServices(List<BindableService> services, List<FrameMethod> methods) {
+        frameMethods.addAll(methods);
         services.forEach(service -> registry.addService(guardCalls(service)));
         startListening();
     }
 
     public void registerMetrics(MeterRegistry meters) {
-        budgets.registerMetrics(meters);
-        access.registerMetrics(meters);
+        gateway.registerMetrics(meters);
     }
 
     /** Sets the status that the standard health service reports. */
@@ -136,19 +129,10 @@ public final class RpcServer implements AutoCloseable {
         return ServiceDefinitions.interceptSerialized(service.bindService(), GuardedCall::startCall);
     }
 
-    private ServerChannel createListener(int maxConnections) {
+    private static ServerChannel createListener(ConnectionLimiter limiter) {
         ServerChannel listener = EventLoopPool.createServerChannel();
-        listener.pipeline().addLast(new ConnectionLimiter(maxConnections, budgets));
+        listener.pipeline().addLast(limiter);
         return listener;
-    }
-
-    /** A certificate is optional in the handshake, because a call can authenticate with a token instead. */
-    private static ServerCredentials createTlsCredentials(TlsIdentity identity) {
-        return TlsServerCredentials.newBuilder()
-                .keyManager(identity.getKeys().getKeyManagers())
-                .trustManager(identity.getAuthorities().getTrustManagers())
-                .clientAuth(TlsServerCredentials.ClientAuth.OPTIONAL)
-                .build();
     }
 
     private void startListening() {

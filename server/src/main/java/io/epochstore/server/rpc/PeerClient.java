@@ -1,6 +1,6 @@
 package io.epochstore.server.rpc;
 
-import io.epochstore.protocol.ClusterIdInterceptor;
+import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.EpochPosition;
@@ -43,7 +43,7 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport, J
 
     public PeerClient(PeerChannelFactory channels, String clusterId) {
         this.channels = channels;
-        headers.put(ClusterIdInterceptor.CLUSTER_ID_HEADER, clusterId);
+        headers.put(CallHeaders.CLUSTER_ID, clusterId);
     }
 
     @Override

@@ -37,6 +37,7 @@ import io.epochstore.protocol.v1.SetRetentionRequest;
 import io.epochstore.protocol.v1.TruncateSegmentRequest;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.listener.ServiceDefinitions;
 import io.epochstore.server.rpc.append.AppendMethod;
 import io.epochstore.server.rpc.append.OpenWriterCall;
@@ -58,6 +59,7 @@ import java.util.function.Function;
 public final class SegmentService implements SegmentServiceGrpc.AsyncService, BindableService {
 
     private final RequestRouter router;
+    private final List<FrameMethod> frameMethods;
     private final QueryLimiter queries = new QueryLimiter();
     private final MemoryBudget openReplyBudget = OpenWriterCall.createReplyBudget();
 
@@ -74,11 +76,17 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
             Scheduler scheduler,
             Runnable directAppendListener) {
         this.router = router;
+        var append = new AppendMethod(router, appendBudget, allocator, flushExecutor, directAppendListener);
+        var reads = new ReadMethods(router, memoryPool, scheduler);
         this.payloadMethods = ImmutableList.<ServerMethodDefinition<?, ?>>builder()
-                .add(AppendMethod.createDefinition(
-                        router, appendBudget, allocator, flushExecutor, directAppendListener))
-                .addAll(ReadMethods.createDefinitions(router, memoryPool, scheduler))
+                .add(append.createDefinition())
+                .addAll(reads.createDefinitions())
                 .build();
+        this.frameMethods = List.of(append.createFrameMethod(), reads.createFrameMethod());
+    }
+
+    public List<FrameMethod> getFrameMethods() {
+        return frameMethods;
     }
 
     @Override

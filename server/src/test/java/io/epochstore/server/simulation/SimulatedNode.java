@@ -6,7 +6,6 @@ import io.epochstore.core.bucket.BucketConnector;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStoreException;
-import io.epochstore.protocol.ClusterIdInterceptor;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
@@ -14,13 +13,18 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.server.NodeAssembly;
 import io.epochstore.server.NodePlatform;
 import io.epochstore.server.listener.AccessInterceptor;
+import io.epochstore.server.listener.FrameConnection;
+import io.epochstore.server.listener.FrameMethod;
+import io.epochstore.server.listener.FrameSocket;
+import io.epochstore.server.listener.SegmentGateway;
+import io.epochstore.server.memory.ConnectionMemory;
+import io.epochstore.server.memory.ListenerBudgets;
 import io.epochstore.server.rpc.PeerChannelFactory;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.TrackingAllocator;
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
-import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
@@ -44,6 +48,7 @@ final class SimulatedNode {
     private final Endpoint endpoint;
     private final Member member;
     private final NodeAssembly assembly;
+    private final SegmentGateway gateway;
     private final MutableHandlerRegistry methods = new MutableHandlerRegistry();
     private List<String> refusedHosts = List.of();
 
@@ -76,11 +81,13 @@ final class SimulatedNode {
                 new PeerChannels());
         ClusterRecord record = cluster.getRecord();
         this.assembly = new NodeAssembly(member, "", record, ContainerConfig.DEFAULT, platform);
-        List<ServerInterceptor> interceptors = List.of(
-                new AccessInterceptor(ListenerSecurity.NONE),
-                new ClusterIdInterceptor(record.clusterId().toString()));
+        this.gateway = new SegmentGateway(
+                ListenerSecurity.NONE,
+                record.clusterId().toString(),
+                ListenerBudgets.create(environment.clock()::nanoTime));
         assembly.getServices()
-                .forEach(service -> methods.addService(ServerInterceptors.intercept(service, interceptors)));
+                .forEach(service ->
+                        methods.addService(ServerInterceptors.intercept(service, new AccessInterceptor(gateway))));
     }
 
     Endpoint getEndpoint() {
@@ -107,6 +114,18 @@ final class SimulatedNode {
     ServerMethodDefinition<?, ?> getMethod(Endpoint caller, String fullMethodName) {
         ServerMethodDefinition<?, ?> method = requireNonNull(methods.lookupMethod(fullMethodName), fullMethodName);
         return refusedHosts.contains(caller.host()) ? createRefusingMethod(method) : method;
+    }
+
+    FrameConnection acceptFrames(Endpoint caller, FrameSocket socket) {
+        List<FrameMethod> frameMethods = assembly.getFrameMethods().stream()
+                .map(method -> refusedHosts.contains(caller.host())
+                        ? new FrameMethod(method.descriptor(), _ -> {
+                            throw Status.UNAUTHENTICATED.asRuntimeException();
+                        })
+                        : method)
+                .toList();
+        return new FrameConnection(
+                socket, new ConnectionMemory(gateway.getBudgets(), socket::close), gateway, frameMethods);
     }
 
     /** Joins the cluster in the background, and exits if the store is unavailable. */

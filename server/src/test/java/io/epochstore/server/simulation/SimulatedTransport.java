@@ -4,6 +4,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import io.epochstore.client.NodeTransport;
+import io.epochstore.client.frame.NodeSocket;
 import io.epochstore.runtime.SerialExecutor;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
@@ -66,6 +67,14 @@ final class SimulatedTransport implements NodeTransport {
     public Channel getChannel(String address, int connectionIndex) {
         return channels.row(address)
                 .computeIfAbsent(connectionIndex, _ -> cluster.openChannel(endpoint, address, TIMEOUTS));
+    }
+
+    /** Some calls use gRPC, as those through a proxy do. */
+    @Override
+    public Optional<NodeSocket> createSocket(String address) {
+        return getRandom().nextInt(5) == 0
+                ? Optional.empty()
+                : Optional.of(new SimulatedFrameSocket(cluster, endpoint, address, TIMEOUTS));
     }
 
     @Override

@@ -4,7 +4,7 @@ import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
-import io.epochstore.server.listener.AccessInterceptor;
+import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
@@ -12,27 +12,29 @@ import io.grpc.stub.ServerCalls;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.concurrent.Executor;
 
-/** Binds {@code Append}, with a request marshaller that keeps the payloads off the heap. */
-public final class AppendMethod {
-    private AppendMethod() {}
+/**
+ * Binds {@code Append} to both transports.
+ *
+ * @param flushExecutor runs a task after the current one, so that one response carries a commit's replies
+ * @param directAppendListener runs for each request that no other node has forwarded
+ */
+public record AppendMethod(
+        RequestRouter router,
+        MemoryBudget appendBudget,
+        ByteBufAllocator allocator,
+        Executor flushExecutor,
+        Runnable directAppendListener) {
 
-    /** {@code flushExecutor} runs a task after the current one, so that one response carries a commit's replies. */
-    public static ServerMethodDefinition<?, ?> createDefinition(
-            RequestRouter router,
-            MemoryBudget appendBudget,
-            ByteBufAllocator allocator,
-            Executor flushExecutor,
-            Runnable directAppendListener) {
+    /** Returns the gRPC method, with a request marshaller that keeps the payloads off the heap. */
+    public ServerMethodDefinition<?, ?> createDefinition() {
         MethodDescriptor<AppendRequest, AppendResponse> generated = SegmentServiceGrpc.getAppendMethod();
         return ServerMethodDefinition.create(
                 generated.toBuilder(ReceivedAppends.MARSHALLER, generated.getResponseMarshaller())
                         .build(),
-                ServerCalls.asyncBidiStreamingCall(responses -> new AppendCall(
-                        router.restrictToCaller(),
-                        appendBudget,
-                        allocator,
-                        flushExecutor,
-                        AccessInterceptor.isCallForwarded() ? () -> {} : directAppendListener,
-                        responses)));
+                ServerCalls.asyncBidiStreamingCall(responses -> new AppendCall(this, responses)));
+    }
+
+    public FrameMethod createFrameMethod() {
+        return new FrameMethod(SegmentServiceGrpc.getAppendMethod(), call -> new AppendFrameHandler(this, call));
     }
 }

@@ -2,11 +2,14 @@ package io.epochstore.server.rpc.append;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
+import io.epochstore.core.api.Append;
+import io.epochstore.core.api.AppendColumns;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendRequest;
@@ -17,6 +20,8 @@ import io.grpc.HasByteBuffer;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,10 +68,31 @@ final class ReceivedAppends implements AutoCloseable {
         for (AppendHeader header : headers) {
             totalLength += Integer.toUnsignedLong(header.getLength());
         }
-        return totalLength == payloadBytes
-                ? Status.OK
-                : Status.INVALID_ARGUMENT.withDescription(
-                        "the append lengths total " + totalLength + " bytes, but the payload has " + payloadBytes);
+        return AppendMessage.checkPayloadSize(totalLength, payloadBytes);
+    }
+
+    /** Consumes a request whose framing is valid. The caller releases the payloads of the result. */
+    AppendMessage toMessage(ByteBufAllocator allocator) {
+        ImmutableLongArray.Builder requestIds = ImmutableLongArray.builder(headers.size());
+        ByteBuf records = Unpooled.wrappedBuffer(new byte[headers.size() * AppendColumns.RECORD_BYTES])
+                .clear();
+        for (AppendHeader header : headers) {
+            requestIds.add(header.getRequestId());
+            AppendColumns.writeRecord(
+                    records,
+                    header.getSegmentId(),
+                    header.getWriterIdHigh(),
+                    header.getWriterIdLow(),
+                    header.getGeneration(),
+                    header.getSequence(),
+                    header.getAcknowledgedSequence(),
+                    toExpectedOffset(header),
+                    header.getLength(),
+                    header.getCrc32C());
+        }
+        ByteBuf payloads = allocator.buffer(payloadBytes, payloadBytes);
+        readPayload(payloads, payloadBytes);
+        return new AppendMessage(requestIds.build(), records, payloads);
     }
 
     List<AppendHeader> getHeaders() {
@@ -99,6 +125,14 @@ final class ReceivedAppends implements AutoCloseable {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    /** A negative offset from the client must be refused, and not be mistaken for {@link Append#ANY_OFFSET}. */
+    private static long toExpectedOffset(AppendHeader header) {
+        if (!header.hasExpectedOffset()) {
+            return Append.ANY_OFFSET;
+        }
+        return header.getExpectedOffset() == Append.ANY_OFFSET ? Long.MIN_VALUE : header.getExpectedOffset();
     }
 
     /** Parses the fields, which may be in any order, and positions the message at its payload. */

@@ -35,7 +35,11 @@ public final class RequestRouter {
 
     /** Returns a router that is restricted to the names that the current call may access. */
     public RequestRouter restrictToCaller() {
-        return new RequestRouter(host, routingTable, AccessInterceptor.getCallScope());
+        return restrictToScope(AccessInterceptor.getCallScope());
+    }
+
+    public RequestRouter restrictToScope(NameScope callerScope) {
+        return new RequestRouter(host, routingTable, callerScope);
     }
 
     public int getContainerOfName(String name) {

@@ -1,11 +1,12 @@
 package io.epochstore.server.rpc.forward;
 
-import io.epochstore.protocol.ClusterIdInterceptor;
+import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.listener.AccessInterceptor;
+import io.epochstore.server.listener.SegmentGateway;
 import io.epochstore.server.listener.ServiceDefinitions;
 import io.grpc.BindableService;
 import io.grpc.ManagedChannel;
@@ -49,12 +50,10 @@ public final class CallForwarder {
             Metadata headers,
             ServerCallHandler<InputStream, InputStream> local) {
         String targetId = headers.get(Routing.FORWARD_TO_HEADER);
-        if (targetId == null
-                || targetId.equals(nodeId)
-                || !AccessInterceptor.isForwardable(call.getMethodDescriptor())) {
+        if (targetId == null || targetId.equals(nodeId) || !SegmentGateway.isForwardable(call.getMethodDescriptor())) {
             return local.startCall(call, headers);
         }
-        if (AccessInterceptor.isCallForwarded()) {
+        if (AccessInterceptor.getCallAccess().forwarded()) {
             return refuseCall(call, "a call that was forwarded to node " + targetId + " reached node " + nodeId);
         }
         Optional<Member> target = findMember(targetId);
@@ -63,7 +62,7 @@ public final class CallForwarder {
                     call, Routing.FORWARD_TO_HEADER.name() + " names no member that node " + nodeId + " knows");
         }
         var relayHeaders = new Metadata();
-        relayHeaders.put(ClusterIdInterceptor.CLUSTER_ID_HEADER, clusterId);
+        relayHeaders.put(CallHeaders.CLUSTER_ID, clusterId);
         relayHeaders.put(Routing.FORWARD_TO_HEADER, targetId);
         AccessInterceptor.addDelegation(relayHeaders);
         return RelayedCall.startCall(call, channels.acquireChannel(target.get().getPeerAddress()), relayHeaders);

@@ -6,6 +6,7 @@ import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.listener.CallControl;
+import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.memory.ListenerBudgets;
 import io.epochstore.server.metrics.NodeMetrics;
@@ -21,15 +22,32 @@ public final class ReadMethods {
     private static final long RANGE_SEND_BYTES = 192 << 20;
     private static final long SUBSCRIPTION_SEND_BYTES = 96 << 20;
 
-    private ReadMethods() {}
+    private final RequestRouter router;
+    private final Scheduler scheduler;
+    private final EvictingBudget rangeBudget;
+    private final EvictingBudget subscriptionBudget;
 
     /** Also adds the budgets for bytes that have left their container and await a client to {@code memoryPool}. */
-    public static List<ServerMethodDefinition<?, ?>> createDefinitions(
-            RequestRouter router, MemoryPool memoryPool, Scheduler scheduler) {
-        var readPermits = new Semaphore(RangeReadCall.MAX_CONCURRENT_READS);
-        EvictingBudget rangeBudget = createBudget("reads", RANGE_SEND_BYTES, memoryPool, router.getMetrics());
-        EvictingBudget subscriptionBudget =
+    public ReadMethods(RequestRouter router, MemoryPool memoryPool, Scheduler scheduler) {
+        this.router = router;
+        this.scheduler = scheduler;
+        this.rangeBudget = createBudget("reads", RANGE_SEND_BYTES, memoryPool, router.getMetrics());
+        this.subscriptionBudget =
                 createBudget("subscriptions", SUBSCRIPTION_SEND_BYTES, memoryPool, router.getMetrics());
+    }
+
+    public FrameMethod createFrameMethod() {
+        return new FrameMethod(
+                SegmentServiceGrpc.getSubscribeMethod(),
+                call -> new SubscribeFrameHandler(
+                        router,
+                        scheduler.newSerialExecutor(),
+                        call.getControl().getMemory().openResponseAccount(subscriptionBudget),
+                        call));
+    }
+
+    public List<ServerMethodDefinition<?, ?>> createDefinitions() {
+        var readPermits = new Semaphore(RangeReadCall.MAX_CONCURRENT_READS);
         ServerCalls.ServerStreamingMethod<ReadRequest, PayloadResponse> read = (request, responses) ->
                 new RangeReadCall(router.restrictToCaller(), scheduler, openAccount(rangeBudget), request, responses)
                         .start(readPermits);

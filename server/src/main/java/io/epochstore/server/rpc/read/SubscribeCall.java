@@ -29,8 +29,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest> {
         responses.requestNext();
     }
 
-    @Override
-    public void onNext(SubscribeRequest request) {
+    static void applyRequest(SubscribeRequest request, SubscriptionStream stream) {
         for (SubscriptionStart start : request.getStartsList()) {
             stream.startSubscription(
                     start.getSubscriptionId(), start.getSegmentId(), start.getOffset(), start.getLimitOffset());
@@ -38,6 +37,11 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest> {
         request.getLimitsList().forEach(limit -> stream.raiseLimit(limit.getSubscriptionId(), limit.getLimitOffset()));
         request.getCancelledSubscriptionIdsList().forEach(stream::cancelSubscription);
         stream.flush();
+    }
+
+    @Override
+    public void onNext(SubscribeRequest request) {
+        applyRequest(request, stream);
         responses.runWhenReady(responses::requestNext);
     }
 

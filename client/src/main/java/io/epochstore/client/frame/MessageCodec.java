@@ -1,0 +1,128 @@
+package io.epochstore.client.frame;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import io.epochstore.protocol.frame.FrameFormat;
+import io.epochstore.protocol.frame.FrameType;
+import io.epochstore.protocol.v1.AppendHeader;
+import io.epochstore.protocol.v1.AppendReply;
+import io.epochstore.protocol.v1.AppendRequest;
+import io.epochstore.protocol.v1.AppendResponse;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.protocol.v1.SubscribeRequest;
+import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.protocol.v1.SubscriptionEvent;
+import io.grpc.MethodDescriptor;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Converts the messages of one streaming method to frames and back. Thread-safe. */
+public record MessageCodec<Q, R>(
+        MethodDescriptor<Q, R> method,
+        BiFunction<Q, ByteBufAllocator, ByteBuf> requestEncoder,
+        Function<ByteBuf, R> responseDecoder) {
+    private static final long ANY_OFFSET = -1;
+
+    public static final MessageCodec<AppendRequest, AppendResponse> APPEND = new MessageCodec<>(
+            SegmentServiceGrpc.getAppendMethod(), MessageCodec::encodeAppends, MessageCodec::decodeReplies);
+
+    public static final MessageCodec<SubscribeRequest, SubscribeResponse> SUBSCRIBE = new MessageCodec<>(
+            SegmentServiceGrpc.getSubscribeMethod(),
+            (request, allocator) -> FrameFormat.encodeFrame(allocator, FrameType.MESSAGE, request),
+            MessageCodec::decodeEvents);
+
+    /** Returns empty for a method that only gRPC carries. */
+    @SuppressWarnings("unchecked") // The codec's method has these type arguments.
+    public static <Q, R> Optional<MessageCodec<Q, R>> findCodec(MethodDescriptor<Q, R> method) {
+        return Stream.<MessageCodec<?, ?>>of(APPEND, SUBSCRIBE)
+                .filter(codec -> codec.method.equals(method))
+                .map(codec -> (MessageCodec<Q, R>) codec)
+                .findFirst();
+    }
+
+    private static ByteBuf encodeAppends(AppendRequest request, ByteBufAllocator allocator) {
+        int count = request.getAppendsCount();
+        int bodyBytes = Integer.BYTES
+                + count * (Long.BYTES + FrameFormat.APPEND_RECORD_BYTES)
+                + request.getPayload().size();
+        ByteBuf frame = FrameFormat.allocateFrame(allocator, FrameType.MESSAGE, bodyBytes)
+                .writeIntLE(count);
+        for (AppendHeader append : request.getAppendsList()) {
+            frame.writeLongLE(append.getRequestId());
+        }
+        for (AppendHeader append : request.getAppendsList()) {
+            frame.writeLongLE(append.getSegmentId())
+                    .writeLongLE(append.getWriterIdHigh())
+                    .writeLongLE(append.getWriterIdLow())
+                    .writeLongLE(append.getGeneration())
+                    .writeLongLE(append.getSequence())
+                    .writeLongLE(append.getAcknowledgedSequence())
+                    .writeLongLE(append.hasExpectedOffset() ? append.getExpectedOffset() : ANY_OFFSET)
+                    .writeIntLE(append.getLength())
+                    .writeIntLE(append.getCrc32C());
+        }
+        PayloadParts.forEachPart(request.getPayload(), frame::writeBytes);
+        return frame;
+    }
+
+    private static AppendResponse decodeReplies(ByteBuf body) {
+        ByteBuf records = readRecords(body, FrameFormat.REPLY_RECORD_BYTES);
+        AppendResponse.Builder response = AppendResponse.newBuilder();
+        while (records.isReadable()) {
+            AppendReply.Builder reply =
+                    AppendReply.newBuilder().setRequestId(records.readLongLE()).setOffset(records.readLongLE());
+            int errorBytes = records.readIntLE();
+            response.addReplies(errorBytes == 0 ? reply : reply.setError(readError(body, errorBytes)));
+        }
+        return response.build();
+    }
+
+    private static SubscribeResponse decodeEvents(ByteBuf body) {
+        ByteBuf records = readRecords(body, FrameFormat.EVENT_RECORD_BYTES);
+        SubscribeResponse.Builder response = SubscribeResponse.newBuilder();
+        long totalLength = 0;
+        while (records.isReadable()) {
+            SubscriptionEvent.Builder event = SubscriptionEvent.newBuilder()
+                    .setSubscriptionId(records.readLongLE())
+                    .setOffset(records.readLongLE())
+                    .setLength(records.readIntLE());
+            int errorBytes = records.readIntLE();
+            totalLength += Integer.toUnsignedLong(event.getLength());
+            response.addEvents(
+                    errorBytes == 0
+                            ? event.setEndOfSegment(event.getLength() == 0)
+                            : event.setError(readError(body, errorBytes)));
+        }
+        if (totalLength != body.readableBytes()) {
+            throw FrameFormat.createViolation(
+                    "the event lengths total " + totalLength + " bytes, but the payload has " + body.readableBytes());
+        }
+        return response.setPayload(toByteString(body)).build();
+    }
+
+    private static ByteBuf readRecords(ByteBuf body, int recordBytes) {
+        return body.readSlice(FrameFormat.readRecordCount(body, recordBytes) * recordBytes);
+    }
+
+    private static ErrorDetail readError(ByteBuf body, int errorBytes) {
+        try {
+            return ErrorDetail.parseFrom(body.readSlice(errorBytes).nioBuffer());
+        } catch (InvalidProtocolBufferException | IndexOutOfBoundsException | IllegalArgumentException malformed) {
+            throw FrameFormat.createViolation("malformed error of " + errorBytes + " bytes: " + malformed.getMessage());
+        }
+    }
+
+    /** A body that {@link FrameClientCall} has assembled owns its array. Any other is a slice of a socket's buffer. */
+    private static ByteString toByteString(ByteBuf body) {
+        return body instanceof UnpooledHeapByteBuf
+                ? UnsafeByteOperations.unsafeWrap(body.array(), body.readerIndex(), body.readableBytes())
+                : ByteString.copyFrom(body.nioBuffer());
+    }
+}

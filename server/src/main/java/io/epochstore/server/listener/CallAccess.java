@@ -1,0 +1,11 @@
+package io.epochstore.server.listener;
+
+import io.epochstore.core.api.NameScope;
+
+/**
+ * The rights of an admitted call.
+ *
+ * @param scope the segment names that it may access
+ * @param forwarded whether another node has forwarded it
+ */
+public record CallAccess(String principal, NameScope scope, boolean forwarded) {}

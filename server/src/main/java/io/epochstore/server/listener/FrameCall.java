@@ -1,0 +1,154 @@
+package io.epochstore.server.listener;
+
+import io.epochstore.protocol.frame.FrameFormat;
+import io.epochstore.protocol.frame.FrameType;
+import io.epochstore.server.memory.EvictingBudget.Account;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** An admitted call of the frame transport, through which its handler responds. Public methods are thread-safe. */
+public final class FrameCall {
+    /** The heap of a response in this class's and Netty's queues. */
+    private static final int RESPONSE_OVERHEAD_BYTES = 512;
+
+    /** The step in which a client's progress is visible. It also bounds the encrypted copy of unsent bytes. */
+    private static final int MAX_WRITE_BYTES = 512 << 10;
+
+    private final FrameSocket socket;
+    private final CallControl control;
+    private final CallAccess access;
+    private final Account responseAccount;
+    private final Runnable progressListener;
+
+    /** Includes the frames that have yet to reach the socket's executor. */
+    private final AtomicInteger unsentCount = new AtomicInteger();
+
+    private final AtomicReference<@Nullable Runnable> drainAction = new AtomicReference<>();
+
+    // Confined to the socket's executor.
+    private final Queue<ByteBuf> queuedFrames = new ArrayDeque<>(1);
+    private final Runnable writeListener = this::onWritten;
+    private int pendingWriteBytes;
+    private boolean blocked;
+    private boolean closed;
+
+    /** {@code progressListener} runs when a socket that was full has accepted bytes. */
+    FrameCall(FrameSocket socket, CallControl control, CallAccess access, Runnable progressListener) {
+        this.socket = socket;
+        this.control = control;
+        this.access = access;
+        this.responseAccount = control.getMemory().openResponseAccount();
+        this.progressListener = progressListener;
+    }
+
+    public CallControl getControl() {
+        return control;
+    }
+
+    public CallAccess getAccess() {
+        return access;
+    }
+
+    /** Lets requests wait for the node's next commit tick. Valid only in the handler's factory. */
+    public void readOnTick() {
+        socket.readOnTick();
+    }
+
+    /** Returns a buffer to which the caller writes exactly {@code bodyBytes}. */
+    public ByteBuf allocateResponse(int bodyBytes) {
+        return FrameFormat.allocateFrame(socket.getAllocator(), FrameType.MESSAGE, bodyBytes);
+    }
+
+    /** Sends and releases {@code frame}, of which the caller has charged {@code prechargedBytes} to an account of its own. */
+    public void sendFrame(ByteBuf frame, int prechargedBytes) {
+        unsentCount.incrementAndGet();
+        socket.execute(() -> queueFrame(frame, prechargedBytes));
+    }
+
+    public boolean isDrained() {
+        return unsentCount.get() == 0;
+    }
+
+    /** Runs {@code action} once all frames are sent, possibly within this call. It replaces a pending action. */
+    public void runWhenDrained(Runnable action) {
+        drainAction.set(action);
+        if (isDrained()) {
+            runDrainAction();
+        }
+    }
+
+    /** Returns the uncovered size of the responses that have had to wait since the socket last accepted everything. */
+    long getChargedBytes() {
+        return responseAccount.getChargedBytes();
+    }
+
+    /** Returns whether the socket is full, possibly in the middle of a frame. */
+    boolean isBlocked() {
+        return blocked;
+    }
+
+    void close() {
+        closed = true;
+        queuedFrames.forEach(ByteBuf::release);
+        queuedFrames.clear();
+        responseAccount.close();
+    }
+
+    /** A frame that the socket accepts at once is never charged. */
+    private void queueFrame(ByteBuf frame, int prechargedBytes) {
+        if (closed) {
+            frame.release();
+            return;
+        }
+        int chargeBytes = RESPONSE_OVERHEAD_BYTES + frame.readableBytes() - prechargedBytes;
+        queuedFrames.add(frame);
+        writeFrames();
+        if (blocked && !closed) {
+            var _ = control.chargeOrAbort(responseAccount, chargeBytes);
+        }
+    }
+
+    private void writeFrames() {
+        while (pendingWriteBytes == 0 && !queuedFrames.isEmpty()) {
+            ByteBuf frame = queuedFrames.element();
+            if (frame.isReadable()) {
+                pendingWriteBytes = Math.min(MAX_WRITE_BYTES, frame.readableBytes());
+                socket.write(frame.readRetainedSlice(pendingWriteBytes), writeListener);
+            } else {
+                queuedFrames.remove().release();
+                unsentCount.decrementAndGet();
+            }
+        }
+        if (blocked != (pendingWriteBytes > 0)) {
+            blocked = !blocked;
+            control.getMemory().setClientBacklogged(blocked);
+            responseAccount.releaseAll();
+        }
+        if (isDrained() && !closed) {
+            runDrainAction();
+        }
+    }
+
+    private void onWritten() {
+        int writtenBytes = pendingWriteBytes;
+        pendingWriteBytes = 0;
+        if (blocked && !closed) {
+            control.getMemory().recordSentBytes(writtenBytes);
+            socket.execute(() -> {
+                writeFrames();
+                progressListener.run();
+            });
+        }
+    }
+
+    private void runDrainAction() {
+        Runnable action = drainAction.getAndSet(null);
+        if (action != null) {
+            control.runOrAbort(action);
+        }
+    }
+}

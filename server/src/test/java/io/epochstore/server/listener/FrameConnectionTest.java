@@ -1,0 +1,217 @@
+package io.epochstore.server.listener;
+
+import static io.epochstore.server.listener.FakeFrameSocket.encodeHeader;
+import static io.epochstore.server.listener.FakeFrameSocket.encodeOpening;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.frame.FrameFormat;
+import io.epochstore.protocol.frame.FrameType;
+import io.epochstore.server.memory.ListenerBudgets;
+import io.grpc.Status;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class FrameConnectionTest {
+    private static final int OPEN = 1;
+    private static final int MESSAGE = 2;
+    private static final int KEEPALIVE = 3;
+
+    private final AtomicLong budgetNanos = new AtomicLong();
+    private final ListenerBudgets budgets = ListenerBudgets.create(budgetNanos::get);
+    private final MeterRegistry registry = new SimpleMeterRegistry();
+    private final List<FakeFrameSocket> sockets = new ArrayList<>();
+    private final List<Integer> requestSizes = new ArrayList<>();
+    private CompletableFuture<Boolean> readiness = CompletableFuture.completedFuture(true);
+    private int responseBytes;
+
+    @BeforeEach
+    void registerMetrics() {
+        budgets.registerMetrics(registry);
+    }
+
+    @AfterEach
+    void checkThatAllMemoryIsReleased() {
+        sockets.forEach(FakeFrameSocket::disconnect);
+        assertThat(registry.get("epochstore.client.memory.used").gauges()).allMatch(gauge -> gauge.value() == 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 8193", "1, -1", "2, 1", "3, 0", "4, 0", "0, 0", "255, 0"})
+    void refusesAnyFirstHeaderExceptThatOfASmallOpening(int typeCode, int bodyBytes) {
+        FakeFrameSocket socket = connect();
+        socket.receive(Unpooled.wrappedBuffer(FrameFormat.PREFACE.toByteArray()));
+        socket.receive(encodeHeader(typeCode, bodyBytes));
+
+        assertThat(socket.getCloseCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
+        assertThat(socket.isReading()).isFalse();
+        socket.advanceSeconds(1);
+        assertThat(socket.isClosed()).isTrue();
+    }
+
+    @Test
+    void refusesAnotherClusterAndIgnoresItsRequests() {
+        FakeFrameSocket socket = connect();
+        socket.receive(encodeOpening("other").writeBytes(encodeRequest(1)));
+
+        assertThat(socket.getCloseCode()).isEqualTo(Status.Code.UNAVAILABLE);
+        assertThat(requestSizes).isEmpty();
+    }
+
+    @Test
+    void refusesAnOversizedRequestAndASecondOpeningAtTheirHeaders() {
+        for (ByteBuf header :
+                List.of(encodeHeader(MESSAGE, ProtocolLimits.MAX_MESSAGE_BYTES + 1), encodeHeader(OPEN, 1))) {
+            FakeFrameSocket socket = openCall();
+            socket.receive(header);
+            assertThat(socket.getCloseCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
+        }
+    }
+
+    @Test
+    void declaredLengthReservesNoMemory() {
+        FakeFrameSocket socket = openCall();
+        socket.receive(encodeHeader(MESSAGE, 16 << 20).writeZero(100));
+
+        assertThat(socket.getAllocatedBytes())
+                .isEqualTo(getChargedBytes("requests"))
+                .isBetween(100L, 800L);
+    }
+
+    @Test
+    void stalledSendersAreEvictedForAnotherRequest() {
+        for (int index = 0; index < 40; index++) {
+            openCall().receive(encodeHeader(MESSAGE, 16 << 20).writeZero(2 << 20));
+        }
+        budgetNanos.set(TimeUnit.SECONDS.toNanos(1));
+
+        FakeFrameSocket socket = openCall();
+        ByteBuf request = encodeRequest(16 << 20);
+        socket.receive(request.readSlice(8 << 20));
+        socket.receive(request);
+
+        assertThat(requestSizes).containsExactly(16 << 20);
+        sockets.getFirst().runTasks();
+        assertThat(sockets.getFirst().getCloseCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+        assertThat(sockets.getFirst().getAllocatedBytes()).isZero();
+    }
+
+    @Test
+    void pausesWithKeepalivesUntilTheHandlerIsReady() {
+        FakeFrameSocket socket = openCall();
+        readiness = new CompletableFuture<>();
+        ByteBuf requests = encodeRequest(1).writeBytes(encodeRequest(2000)).writeBytes(encodeRequest(3));
+        socket.receive(requests.readSlice(1000));
+        socket.receive(requests);
+        socket.advanceSeconds(300);
+
+        assertThat(requestSizes).containsExactly(1);
+        assertThat(socket.isReading()).isFalse();
+        assertThat(getChargedBytes("requests")).isGreaterThan(2000);
+        assertThat(socket.getSentTypes()).containsOnly(FrameType.KEEPALIVE).hasSize(301);
+
+        readiness.complete(true);
+        socket.runTasks();
+        assertThat(requestSizes).containsExactly(1, 2000, 3);
+        assertThat(socket.isReading()).isTrue();
+        assertThat(getChargedBytes("requests")).isZero();
+    }
+
+    @Test
+    void pausesWhileResponsesAreUnread() {
+        FakeFrameSocket socket = openCall();
+        responseBytes = 100_000;
+        socket.setFull(true);
+        for (int index = 0; index < 10; index++) {
+            socket.receive(encodeRequest(index));
+        }
+
+        assertThat(requestSizes).hasSize(3);
+        assertThat(socket.isReading()).isFalse();
+        assertThat(getChargedBytes("responses")).isGreaterThan(300_000);
+
+        socket.setFull(false);
+        assertThat(socket.getSentTypes()).filteredOn(FrameType.MESSAGE::equals).hasSize(10);
+        assertThat(socket.isReading()).isTrue();
+        assertThat(getChargedBytes("responses")).isZero();
+    }
+
+    @Test
+    void unreadKeepalivesDoNotAccumulate() {
+        FakeFrameSocket socket = openCall();
+        socket.setFull(true);
+        for (int index = 0; index < 1000; index++) {
+            socket.receive(encodeHeader(KEEPALIVE, 0));
+        }
+
+        assertThat(socket.getAllocatedBytes()).isEqualTo(FrameFormat.HEADER_BYTES);
+    }
+
+    @Test
+    void slowRequestIsAnsweredWithKeepalives() {
+        FakeFrameSocket socket = openCall();
+        ByteBuf request = encodeRequest(1000);
+        for (int index = 0; index < 5; index++) {
+            socket.advanceSeconds(2);
+            socket.receive(request.readSlice(100));
+        }
+
+        assertThat(socket.getSentTypes()).containsOnly(FrameType.KEEPALIVE).hasSize(6);
+    }
+
+    @Test
+    void closesOnlySilentAndAnonymousConnections() {
+        FakeFrameSocket anonymous = connect();
+        FakeFrameSocket silent = openCall();
+        FakeFrameSocket responsive = openCall();
+        ByteBuf opening = encodeOpening("cluster");
+        for (int index = 0; index < 9; index++) {
+            anonymous.receive(opening.readSlice(1));
+            responsive.receive(encodeHeader(KEEPALIVE, 0));
+            sockets.forEach(socket -> socket.advanceSeconds(15));
+        }
+
+        assertThat(sockets).filteredOn(FakeFrameSocket::isClosed).containsExactly(anonymous, silent);
+    }
+
+    private FakeFrameSocket connect() {
+        var socket = new FakeFrameSocket(budgets, FakeFrameSocket.createMethod((call, body) -> {
+            requestSizes.add(body.readableBytes());
+            if (responseBytes > 0) {
+                call.sendFrame(call.allocateResponse(responseBytes).writeZero(responseBytes), 0);
+            }
+            return readiness;
+        }));
+        sockets.add(socket);
+        return socket;
+    }
+
+    private FakeFrameSocket openCall() {
+        FakeFrameSocket socket = connect();
+        socket.receive(encodeOpening("cluster"));
+        return socket;
+    }
+
+    private long getChargedBytes(String budgetName) {
+        return (long) registry.get("epochstore.client.memory.used")
+                .tag("budget", budgetName)
+                .gauge()
+                .value();
+    }
+
+    private static ByteBuf encodeRequest(int bodyBytes) {
+        return encodeHeader(MESSAGE, bodyBytes).writeZero(bodyBytes);
+    }
+}
