@@ -38,7 +38,7 @@ final class BackgroundWork {
         this.compactor = new Compactor(
                 context,
                 node.allocator(),
-                node.compactionBudget(),
+                node.compactionMemory(),
                 node.config().compaction());
         GcSettings settings = node.config().gc();
         var clock = new ExpiryClock(context, settings.maxClockSkew());
@@ -55,6 +55,10 @@ final class BackgroundWork {
         collector.start();
         auditor.start();
         new DamageMonitor(context).start();
+    }
+
+    void close() {
+        compactor.close();
     }
 
     /** Observes a log chunk, so that the status reflects truncations that await a checkpoint. Call it in log order. */

@@ -14,10 +14,12 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.maintenance.compaction.CompactionMemory;
 import io.epochstore.core.read.range.ReadAheadThrottle;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.TakeoverBudget;
+import io.epochstore.core.write.checkpoint.DirectChunkPolicy;
 import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitSchedule;
 import io.epochstore.objectstore.BucketRouter;
@@ -66,6 +68,7 @@ public final class ContainerRuntime implements ContainerFactory {
                 allocator instanceof ByteBufAllocatorMetricProvider provider
                         ? provider.metric()::usedDirectMemory
                         : () -> 0);
+        var compactionMemory = new CompactionMemory(memoryPool, memory.appendBytes(), memory.compactionBytes());
         this.node = new NodeResources(
                 environment,
                 new BucketRouter(buckets, buckets::getBucket, environment.scheduler()),
@@ -74,13 +77,14 @@ public final class ContainerRuntime implements ContainerFactory {
                 cluster.clusterId(),
                 nodeId,
                 config,
-                new AppendMemory(memoryPool.createBudget(memory.appendBytes(), Priority.LOW)),
+                new AppendMemory(compactionMemory.getAppendBudget()),
                 memoryPool.createBudget(memory.recoveryBytes(), Priority.NORMAL),
                 new ReadResources(
                         memoryPool.createBudget(memory.readBytes(), Priority.NORMAL),
                         new ReadAheadThrottle(environment.clock()),
                         config.read()),
-                memoryPool.createBudget(memory.compactionBytes(), Priority.LOW),
+                compactionMemory,
+                new DirectChunkPolicy(config.checkpoint().segmentChunkBytes()),
                 new BlockCache(memory.blockCacheBytes()),
                 new RowCacheBudget(memory.rowCacheBytes()),
                 MemoryBudget.createStandalone(memory.tableWriteBytes()),

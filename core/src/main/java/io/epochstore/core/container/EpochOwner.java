@@ -93,8 +93,8 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 versions,
                 node.tableWriteBudget(),
                 config.checkpoint().maxDelay());
-        checkpointer =
-                new Checkpointer(context, config.checkpoint(), state, versions, publisher, node.recoveryBudget());
+        checkpointer = new Checkpointer(
+                context, config.checkpoint(), state, versions, publisher, node.recoveryBudget(), node.directChunks());
         var host = new EpochMaintenanceHost(context, versions, publisher, checkpointer, instance.submitCommand());
         suspectIntervals = new SuspectIntervalRecorder(context, host, commitClock);
         background = new BackgroundWork(node, context, host, instance.retentionPaused());
@@ -241,6 +241,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     /** Fails all commands and subscriptions, and releases the epoch's memory. The caller cancels its tasks. */
     void close(ContainerException refusal) {
         appendMemory.removeHolder(this);
+        background.close();
         checkpointer.close();
         publisher.close();
         commands.close(refusal);

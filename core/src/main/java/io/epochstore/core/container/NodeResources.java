@@ -3,8 +3,10 @@ package io.epochstore.core.container;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.maintenance.compaction.CompactionMemory;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.TakeoverBudget;
+import io.epochstore.core.write.checkpoint.DirectChunkPolicy;
 import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitSchedule;
 import io.epochstore.objectstore.ObjectStore;
@@ -29,7 +31,8 @@ record NodeResources(
         AppendMemory appendMemory,
         MemoryBudget recoveryBudget,
         ReadResources reads,
-        MemoryBudget compactionBudget,
+        CompactionMemory compactionMemory,
+        DirectChunkPolicy directChunks,
         BlockCache blockCache,
         RowCacheBudget rowCacheBudget,
         MemoryBudget tableWriteBudget,

@@ -6,6 +6,7 @@ import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
@@ -62,7 +63,7 @@ final class TestCluster {
     static final int CONTAINER_ID = 3;
     static final StoreFault TRANSIENT_FAILURE = new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT);
     static final StoreFault REJECTION = new StoreFault.Fail(ObjectStoreException.Kind.REJECTED);
-    private static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 8, List.of("bucket"));
+    static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 8, List.of("bucket"));
     private static final int SEED_COUNT = 5;
 
     final Simulation simulation;
@@ -270,6 +271,10 @@ final class TestCluster {
     /** Replaces the fault injector with one that applies {@code fault} to the requests that match. */
     void injectFault(Predicate<StoreRequest> matcher, StoreFault fault) {
         store.setFaultInjector(request -> matcher.test(request) ? fault : new StoreFault.None());
+    }
+
+    MemoryBudget getAppendBudget(String nodeId) {
+        return Objects.requireNonNull(nodes.get(nodeId)).getAppendBudget();
     }
 
     void clearFaults() {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class CompactionScenariosTest {
     @Test
     void fleetContainerLeavesLargeChunks() {
-        assertThat(Fixture.runScenario(SmallChunks::runScenario, Map.of("warmupHours", "0", "hours", "0.025")))
+        assertThat(Fixture.runScenario(SmallChunks::runScenario, Map.of("warmupHours", "0.02", "hours", "0.05")))
                 .isTrue();
     }
 

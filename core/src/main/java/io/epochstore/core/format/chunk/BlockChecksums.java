@@ -70,18 +70,27 @@ final class BlockChecksums {
     void verifyBlocks(int firstBlockIndex, ByteBuf blocks, ByteBuf entries) {
         int blockCount = Math.ceilDiv(blocks.readableBytes(), BLOCK_BYTES);
         int[] blockCrc32cs = computeBlockCrc32cs(List.of(blocks), blockCount);
-        for (int index = 0; index < blockCount; index++) {
-            int blockIndex = firstBlockIndex + index;
+        int index = findMismatch(firstBlockIndex, blockCrc32cs, entries);
+        if (index >= 0) {
             int stored = entries.getInt(entries.readerIndex() + index * Integer.BYTES);
-            int computed = applyMask(blockCrc32cs[index], blockIndex);
-            if (stored != computed) {
-                long offset = extent.startOffset() + (long) blockIndex * BLOCK_BYTES;
-                var mismatch = new CorruptObjectException(
-                        extent.chunk(), "a block has stored checksum %08x, computed %08x".formatted(stored, computed));
-                throw new UnreadableRangeException(
-                        mismatch, extent.segmentId(), offset, Math.min(offset + BLOCK_BYTES, extent.getEndOffset()));
+            int computed = applyMask(blockCrc32cs[index], firstBlockIndex + index);
+            long offset = extent.startOffset() + (long) (firstBlockIndex + index) * BLOCK_BYTES;
+            var mismatch = new CorruptObjectException(
+                    extent.chunk(), "a block has stored checksum %08x, computed %08x".formatted(stored, computed));
+            throw new UnreadableRangeException(
+                    mismatch, extent.segmentId(), offset, Math.min(offset + BLOCK_BYTES, extent.getEndOffset()));
+        }
+    }
+
+    /** Returns the first index at which {@code blockCrc32cs} and {@code entries} differ, or -1. Both start at {@code firstBlockIndex}. */
+    int findMismatch(int firstBlockIndex, int[] blockCrc32cs, ByteBuf entries) {
+        for (int index = 0; index < blockCrc32cs.length; index++) {
+            int stored = entries.getInt(entries.readerIndex() + index * Integer.BYTES);
+            if (stored != applyMask(blockCrc32cs[index], firstBlockIndex + index)) {
+                return index;
             }
         }
+        return -1;
     }
 
     private int applyMask(int crc32c, int blockIndex) {

@@ -1,6 +1,7 @@
 package io.epochstore.core.format.chunk;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -11,12 +12,16 @@ import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ChecksummedBuffer;
 import io.epochstore.objectstore.CreateResult;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Composes one pack or segment chunk from buffers, without copying them, and uploads it. Not thread-safe. */
 public final class ChunkBuilder implements AutoCloseable {
@@ -28,7 +33,7 @@ public final class ChunkBuilder implements AutoCloseable {
     private final CRC32C contentChecksum = new CRC32C();
     private final CombinedChecksum objectChecksum = new CombinedChecksum();
     private int sizeBytes;
-    private boolean finished;
+    private byte @Nullable [] footer;
 
     public ChunkBuilder(ContainerStore store, ChunkKey key, ByteBufAllocator allocator) {
         this.store = store;
@@ -42,15 +47,21 @@ public final class ChunkBuilder implements AutoCloseable {
      * @param slices the extent's bytes in order; the builder takes its own references, and their indexes must not change
      */
     public ChunkExtent addExtent(long segmentId, long startOffset, List<ByteBuf> slices) {
-        checkState(!finished, "chunk %s already has its footer", key);
-        int length = 0;
-        for (ByteBuf slice : slices) {
-            length = Math.addExact(length, slice.readableBytes());
+        return addExtent(ExtentContent.encodeBytes(segmentId, startOffset, slices));
+    }
+
+    ChunkExtent addExtent(ExtentContent content) {
+        checkState(footer == null, "chunk %s already has its footer", key);
+        ChunkExtent extent = content.locateAt(key, sizeBytes);
+        for (ByteBuf slice : content.getSlices()) {
+            components.add(slice.retain());
         }
-        var extent = new ChunkExtent(segmentId, startOffset, length, key, sizeBytes);
-        int[] blockCrc32cs = addBlocks(extent, slices);
-        byte[] table =
-                new BlockChecksums(store.clusterId(), extent).encodeTable(blockIndex -> blockCrc32cs[blockIndex]);
+        for (int index = 0; index < extent.getBlockCount(); index++) {
+            objectChecksum.addPart(
+                    content.getBlockCrc32c(index), extent.getBlockPosition(index + 1) - extent.getBlockPosition(index));
+        }
+        sizeBytes += extent.length();
+        byte[] table = new BlockChecksums(store.clusterId(), extent).encodeTable(content::getBlockCrc32c);
         contentChecksum.update(table);
         addMetadata(table);
         extents.add(extent);
@@ -63,15 +74,35 @@ public final class ChunkBuilder implements AutoCloseable {
      * @throws FencedException if a later epoch has collected the object
      */
     public int uploadChunk() {
-        checkState(!finished && !extents.isEmpty(), "chunk %s is empty or already has its footer", key);
-        finished = true;
-        byte[] footer = new ChunkFooter(extents, (int) contentChecksum.getValue()).encode(store.clusterId());
-        addMetadata(footer);
-        if (createObject() == CreateResult.ALREADY_EXISTS) {
+        ByteBuf content = finishContent();
+        try {
+            confirmUpload(store.objects().create(key.format(), content));
+        } finally {
+            content.release();
+        }
+        return sizeBytes;
+    }
+
+    /** Like {@link #uploadChunk}, but does not block. The caller passes the result to {@link #confirmUpload}. */
+    CompletableFuture<CreateResult> startUpload(Scheduler scheduler) {
+        ByteBuf content = finishContent();
+        CompletableFuture<CreateResult> result = store.objects().createAsync(key.format(), content, scheduler);
+        Futures.addListener(result, content::release);
+        return result;
+    }
+
+    int getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Returns once the store is known to hold this chunk, and may block for that. The builder may be closed. */
+    void confirmUpload(CreateResult result) {
+        byte[] expected = requireNonNull(footer);
+        if (result == CreateResult.ALREADY_EXISTS) {
             // An earlier attempt whose response was lost may have created the object.
-            store.verifyExistingObject(key, ByteRange.ofSuffix(footer.length), stored -> {
-                int mismatchIndex = Arrays.mismatch(stored, footer);
-                if (mismatchIndex >= footer.length - Integer.BYTES) {
+            store.verifyExistingObject(key, ByteRange.ofSuffix(expected.length), stored -> {
+                int mismatchIndex = Arrays.mismatch(stored, expected);
+                if (mismatchIndex >= expected.length - Integer.BYTES) {
                     // The envelope's checksum does not cover the length that follows it.
                     throw new CorruptObjectException(key, "its footer has a wrong length");
                 }
@@ -79,7 +110,6 @@ public final class ChunkBuilder implements AutoCloseable {
                 return mismatchIndex < 0;
             });
         }
-        return sizeBytes;
     }
 
     /** Releases the builder's references. */
@@ -89,21 +119,6 @@ public final class ChunkBuilder implements AutoCloseable {
         components.clear();
     }
 
-    /** Adds the raw bytes of {@code extent}, and returns the CRC32C of each block. This is the only pass over them. */
-    private int[] addBlocks(ChunkExtent extent, List<ByteBuf> slices) {
-        for (ByteBuf slice : slices) {
-            components.add(slice.retain());
-        }
-        int[] blockCrc32cs = BlockChecksums.computeBlockCrc32cs(slices, extent.getBlockCount());
-        for (int index = 0; index < blockCrc32cs.length; index++) {
-            objectChecksum.addPart(
-                    blockCrc32cs[index], extent.getBlockPosition(index + 1) - extent.getBlockPosition(index));
-        }
-
-        sizeBytes += extent.length();
-        return blockCrc32cs;
-    }
-
     /** Copies {@code bytes} to the allocator's memory, since a socket cannot send from the heap. */
     private void addMetadata(byte[] bytes) {
         components.add(allocator.buffer(bytes.length).writeBytes(bytes));
@@ -111,13 +126,12 @@ public final class ChunkBuilder implements AutoCloseable {
         sizeBytes += bytes.length;
     }
 
-    private CreateResult createObject() {
+    private ByteBuf finishContent() {
+        checkState(footer == null && !extents.isEmpty(), "chunk %s is empty or already has its footer", key);
+        footer = new ChunkFooter(extents, (int) contentChecksum.getValue()).encode(store.clusterId());
+        addMetadata(footer);
         var content = new ChecksummedBuffer(allocator, components, objectChecksum.getCrc32c());
         components.clear();
-        try {
-            return store.objects().create(key.format(), content);
-        } finally {
-            content.release();
-        }
+        return content;
     }
 }

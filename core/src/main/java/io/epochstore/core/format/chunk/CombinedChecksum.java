@@ -9,27 +9,40 @@ package io.epochstore.core.format.chunk;
 final class CombinedChecksum {
     private static final int CASTAGNOLI_POLYNOMIAL = 0x82f63b78;
 
-    /** Element i is x^(8 * 2^i). */
-    private static final int[] LENGTH_FACTORS = computeLengthFactors();
+    private static final int ONE = Integer.MIN_VALUE;
+    private static final int DIGIT_COUNT = 1 << Byte.SIZE;
+
+    /** Element {@code [i][d]} is {@code x^(8 * d * 256^i)}, the factor for the digit d at index i of a length in base 256. */
+    private static final int[][] LENGTH_FACTORS = computeLengthFactors();
 
     private int crc32c;
 
-    void addPart(int partCrc32c, int partLength) {
-        for (int bits = partLength; bits != 0; bits &= bits - 1) {
-            crc32c = multiplyPolynomials(crc32c, LENGTH_FACTORS[Integer.numberOfTrailingZeros(bits)]);
+    /** Returns the CRC32C of two parts, of which the second has {@code secondLength} bytes. */
+    static int combineCrc32cs(int firstCrc32c, int secondCrc32c, int secondLength) {
+        int shifted = firstCrc32c;
+        for (int index = 0, digits = secondLength; digits != 0; index++, digits /= DIGIT_COUNT) {
+            shifted = multiplyPolynomials(LENGTH_FACTORS[index][digits % DIGIT_COUNT], shifted);
         }
-        crc32c ^= partCrc32c;
+        return shifted ^ secondCrc32c;
+    }
+
+    void addPart(int partCrc32c, int partLength) {
+        crc32c = combineCrc32cs(crc32c, partCrc32c, partLength);
     }
 
     int getCrc32c() {
         return crc32c;
     }
 
-    private static int[] computeLengthFactors() {
-        int[] factors = new int[Integer.SIZE - 1];
-        factors[0] = Integer.MIN_VALUE >>> Byte.SIZE;
-        for (int index = 1; index < factors.length; index++) {
-            factors[index] = multiplyPolynomials(factors[index - 1], factors[index - 1]);
+    private static int[][] computeLengthFactors() {
+        int[][] factors = new int[Integer.BYTES][DIGIT_COUNT];
+        int unitFactor = ONE >>> Byte.SIZE;
+        for (int[] row : factors) {
+            row[0] = ONE;
+            for (int digit = 1; digit < DIGIT_COUNT; digit++) {
+                row[digit] = multiplyPolynomials(row[digit - 1], unitFactor);
+            }
+            unitFactor = multiplyPolynomials(row[DIGIT_COUNT - 1], unitFactor);
         }
         return factors;
     }
@@ -37,7 +50,7 @@ final class CombinedChecksum {
     private static int multiplyPolynomials(int left, int right) {
         int product = 0;
         int term = right;
-        for (int coefficients = left; coefficients != 0; coefficients <<= 1) {
+        for (int coefficients = left; coefficients != 0 && term != 0; coefficients <<= 1) {
             product ^= term & (coefficients >> (Integer.SIZE - 1));
             term = (term >>> 1) ^ (CASTAGNOLI_POLYNOMIAL & -(term & 1));
         }

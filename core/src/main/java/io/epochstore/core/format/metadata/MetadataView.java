@@ -1,6 +1,7 @@
 package io.epochstore.core.format.metadata;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
@@ -297,8 +298,7 @@ public sealed class MetadataView permits MetadataBatch {
                 List<PackRow> packPages = new ArrayList<>();
                 while (remaining.hasNext()
                         && (packPages.isEmpty()
-                                || remaining
-                                        .peek()
+                                || requireNonNull(remaining.peek())
                                         .key()
                                         .equals(packPages.getFirst().key()))) {
                     packPages.add(remaining.next());

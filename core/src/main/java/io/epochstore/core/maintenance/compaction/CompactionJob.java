@@ -2,8 +2,10 @@ package io.epochstore.core.maintenance.compaction;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.write.checkpoint.SegmentOffset;
 import java.util.List;
 
 /** The consecutive extents of one segment that become one segment chunk. */
@@ -31,6 +33,20 @@ record CompactionJob(List<ExtentRow> inputs) {
 
     long getStartOffset() {
         return inputs.getFirst().startOffset();
+    }
+
+    SegmentOffset getStart() {
+        return new SegmentOffset(getSegmentId(), getStartOffset());
+    }
+
+    /** Returns whether the buckets of all inputs answer requests. */
+    boolean isReachable(BucketDirectory buckets) {
+        for (ExtentRow input : inputs) {
+            if (!buckets.isReachable(buckets.locate(input.chunk().format()))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     int getLength() {

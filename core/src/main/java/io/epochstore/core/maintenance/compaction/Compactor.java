@@ -1,56 +1,63 @@
 package io.epochstore.core.maintenance.compaction;
 
-import io.epochstore.core.api.MemoryBudget;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.maintenance.compaction.CompactionPlanner.Mode;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
-import io.epochstore.core.write.checkpoint.DurableVersion;
+import io.epochstore.core.write.checkpoint.Urgency;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.scheduler.RequestClass;
-import io.epochstore.runtime.Parallel;
+import io.epochstore.runtime.Clock;
+import io.epochstore.runtime.Futures;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the compaction of one epoch. Thread-safe.
+ * Runs the compaction of one epoch, and reports its backlog to the node. Thread-safe.
  *
- * <p>A round scans the packs, then plans, rewrites and publishes small batches of segments independently. It keeps no
- * state of its own, so a takeover loses only the batches in progress.
+ * <p>Each round derives its work from a scan of the packs, so a takeover loses only the batches that are not yet published.
  */
 public final class Compactor {
-    private static final int MAX_CONCURRENT_BATCHES = 4;
-    private static final int MAX_BATCH_SIZE = 256;
-    private static final int MAX_CONCURRENT_PLANS = 32;
-    private static final int MAX_BATCH_EXTENTS = 2 * CompactionJob.MAX_INPUTS;
-    private static final int MAX_ROUND_SEGMENTS = 1024;
-
     private final MaintenanceContext context;
+    private final ByteBufAllocator allocator;
+    private final CompactionMemory memory;
     private final CompactionSettings settings;
-    private final BatchRewriter rewriter;
     private final MaintenanceLoop loop;
     private volatile CompactionBacklog backlog = new CompactionBacklog(0, 0, 0);
 
-    /** Creates a compactor whose buffers are charged to {@code memoryBudget}, which all compactors of a node share. */
+    // Confined to the loop's task.
+    private boolean isFirstRound = true;
+    private Set<Long> skippedSegmentIds = Set.of();
+
+    @GuardedBy("this")
+    private long reportedOverdueBytes;
+
+    @GuardedBy("this")
+    private boolean closed;
+
     public Compactor(
             MaintenanceContext context,
             ByteBufAllocator allocator,
-            MemoryBudget memoryBudget,
+            CompactionMemory memory,
             CompactionSettings settings) {
         this.context = context;
+        this.allocator = allocator;
+        this.memory = memory;
         this.settings = settings;
-        this.rewriter = new BatchRewriter(context, allocator, memoryBudget);
         this.loop = new MaintenanceLoop("compaction", RequestClass.COMPACTION, context);
     }
 
@@ -59,25 +66,23 @@ public final class Compactor {
         loop.start(this::compactDueSegments);
     }
 
+    /** Withdraws the container's backlog from the node's. */
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        reportOverdueBytes(0);
+    }
+
     /**
      * Blocks until every retained byte that was committed before this call is in a segment chunk.
      *
      * @throws CorruptObjectException if an input is damaged or lost
      */
     public void compactNow() {
-        context.host().checkpointNow();
-        loop.runExclusively(() -> {
-            rewriteLogExtents(Mode.ALL);
-            List<PackedSegment> segments = scanPacks(Mode.ALL);
-            // Fixed end offsets keep concurrent appends from prolonging the loop.
-            Map<Long, Long> endOffsets = segments.stream()
-                    .collect(Collectors.toMap(PackedSegment::getSegmentId, PackedSegment::getEndOffset));
-            while (runRound(segments, Mode.ALL)) {
-                segments = scanPacks(Mode.ALL).stream()
-                        .filter(segment ->
-                                segment.getStartOffset() < endOffsets.getOrDefault(segment.getSegmentId(), 0L))
-                        .toList();
-            }
+        memory.runWithIdleMemory(() -> {
+            context.host().checkpointNow();
+            loop.runExclusively(this::compactAllSegments);
         });
     }
 
@@ -85,97 +90,99 @@ public final class Compactor {
         return backlog;
     }
 
+    private void compactAllSegments() {
+        List<PackedSegment> segments = scanPacks(Mode.ALL);
+        // Fixed end offsets keep concurrent appends from prolonging the loop.
+        Map<Long, Long> endOffsets =
+                segments.stream().collect(Collectors.toMap(PackedSegment::getSegmentId, PackedSegment::getEndOffset));
+        do {
+            runRound(segments, Mode.ALL);
+            endOffsets.keySet().removeAll(skippedSegmentIds);
+            segments = scanPacks(Mode.ALL).stream()
+                    .filter(segment -> segment.getStartOffset() < endOffsets.getOrDefault(segment.getSegmentId(), 0L))
+                    .toList();
+        } while (!segments.isEmpty());
+    }
+
     private Duration compactDueSegments() {
-        rewriteLogExtents(Mode.DUE);
-        // The oldest are chosen, then ordered by id as in a pack, so that the GETs of one batch coalesce.
-        List<PackedSegment> segments = scanPacks(Mode.DUE).stream()
-                .filter(segment -> segment.needsCompaction())
-                .sorted(Comparator.comparingLong(PackedSegment::getAgeMillis).reversed())
-                .limit(MAX_ROUND_SEGMENTS)
-                .sorted(Comparator.comparingLong(PackedSegment::getSegmentId))
-                .toList();
-        boolean plannedJobs = runRound(segments, Mode.DUE);
-        return plannedJobs && segments.size() == MAX_ROUND_SEGMENTS ? Duration.ZERO : settings.interval();
+        Clock clock = context.environment().clock();
+        long startNanos = clock.nanoTime();
+        List<PackedSegment> segments = new ArrayList<>(scanPacks(Mode.DUE));
+        segments.removeIf(segment -> !segment.needsCompaction());
+        if (!segments.isEmpty()) {
+            // A round that outlasts its epoch must not leave out the same segments every time.
+            PackedSegment oldest = Collections.max(segments, Comparator.comparingLong(PackedSegment::getAgeMillis));
+            Collections.rotate(segments, -segments.indexOf(oldest));
+        }
+        runRound(segments, Mode.DUE);
+        return Comparators.max(Duration.ZERO, settings.interval().minusNanos(clock.nanoTime() - startNanos));
+    }
+
+    /** Blocks until the round is durable. A failure is thrown last, so that it does not stop unaffected segments. */
+    private void runRound(List<PackedSegment> segments, Mode mode) {
+        // The first round does not know the skipped segments yet, and its epoch may end before the next checkpoint.
+        reportOverdueBytes(isFirstRound ? 0 : sumOverdueBytes(segments, skippedSegmentIds));
+        boolean isDeferred = !isFirstRound && mode == Mode.DUE && CompactionRound.isSmall(segments, settings);
+        isFirstRound = false;
+        Urgency urgency = isDeferred ? Urgency.NEXT_CHECKPOINT : Urgency.IMMEDIATE;
+        var round = new CompactionRound(context, allocator, memory.getCompactionBudget(), settings, mode, urgency);
+        Set<Long> knownSkippedIds = Sets.union(skippedSegmentIds, round.getSkippedSegmentIds());
+        if (segments.isEmpty()) {
+            round.compactSegments(segments);
+        } else {
+            CompletableFuture<Void> task =
+                    context.getScheduler().forkAction("compaction-round", () -> round.compactSegments(segments));
+            while (!context.getScheduler().awaitCompletion(task, settings.interval())) {
+                measureBacklog(knownSkippedIds);
+            }
+            Futures.getCompleted(task);
+        }
+        if (isDeferred && round.hasStartedBatches()) {
+            loop.commitTransaction(urgency, _ -> {});
+        }
+        skippedSegmentIds = round.getSkippedSegmentIds();
+        round.throwIfFailed();
+    }
+
+    private void measureBacklog(Set<Long> skippedIds) {
+        try {
+            reportOverdueBytes(sumOverdueBytes(scanPacks(Mode.DUE), skippedIds));
+        } catch (ObjectStoreException | CorruptObjectException _) {
+            // The running round must end before the next one, whose scan then reports the failure.
+        }
     }
 
     private List<PackedSegment> scanPacks(Mode mode) {
         BiPredicate<PackKey, PackRow.LiveExtent> isExcluded = (pack, extent) -> mode == Mode.DUE
                 && context.damage()
-                        .overlapsDamage(
-                                pack, extent.segmentId(), extent.startOffset(), extent.startOffset() + extent.length());
-        PackSummary summary = context.host()
-                .readDurable(version -> PackSummary.summarizePacks(
-                        version.metadata().scanPacks(), isExcluded, settings, context.getTimeMillis()));
-        backlog = summary.backlog();
-        return summary.segments();
-    }
-
-    /** Returns whether any job was planned. Corruption is thrown last, so that it does not stop unaffected segments. */
-    private boolean runRound(List<PackedSegment> segments, Mode mode) {
-        AtomicReference<@Nullable CorruptObjectException> corruption = new AtomicReference<>();
-        List<List<PackedSegment>> groups =
-                partitionIntoBatches(segments, PackedSegment::getPackedBytes, PackedSegment::getExtentCount);
-        List<Boolean> results =
-                Parallel.map(context.getScheduler(), "compaction-batch", MAX_CONCURRENT_BATCHES, groups, group -> {
-                    List<CompactionJob> jobs = planJobs(group, mode);
-                    rewriteJobs(jobs, corruption::set);
-                    return !jobs.isEmpty();
-                });
-        CorruptObjectException failure = corruption.get();
-        if (failure != null) {
+                        .overlapsDamage(pack, extent.segmentId(), extent.startOffset(), extent.getEndOffset());
+        try {
+            PackSummary summary = context.host()
+                    .readDurable(version -> PackSummary.summarizePacks(
+                            version.metadata().scanPacks(), isExcluded, settings, context.getTimeMillis()));
+            backlog = summary.backlog();
+            return summary.segments();
+        } catch (ObjectStoreException | CorruptObjectException failure) {
+            reportOverdueBytes(0);
             throw failure;
         }
-        return results.contains(true);
     }
 
-    /** A failure is expected, and its record in the damage registry is how a new owner learns of these extents. */
-    private void rewriteLogExtents(Mode mode) {
-        rewriteJobs(context.host().readDurable(version -> createPlanner(version).planLogExtentJobs(mode)), _ -> {});
-    }
-
-    private void rewriteJobs(List<CompactionJob> jobs, Consumer<CorruptObjectException> onCorruption) {
-        partitionIntoBatches(jobs, CompactionJob::getLength, job -> job.inputs().size())
-                .forEach(batch -> rewriter.rewriteBatch(batch, onCorruption));
-    }
-
-    private CompactionPlanner createPlanner(DurableVersion version) {
-        return new CompactionPlanner(version.metadata(), context.damage(), settings, context.getTimeMillis());
-    }
-
-    private List<CompactionJob> planJobs(List<PackedSegment> segments, Mode mode) {
-        return context.host().readDurable(version -> {
-            CompactionPlanner planner = createPlanner(version);
-            return Parallel.map(
-                            context.getScheduler(),
-                            "compaction-plan",
-                            MAX_CONCURRENT_PLANS,
-                            segments,
-                            segment -> planner.planJobs(segment, mode))
-                    .stream()
-                    .flatMap(List::stream)
-                    .toList();
-        });
-    }
-
-    /** An element that exceeds a limit by itself gets its own batch. */
-    private <T> List<List<T>> partitionIntoBatches(
-            List<T> elements, ToLongFunction<T> getBytes, ToLongFunction<T> getExtentCount) {
-        List<List<T>> batches = new ArrayList<>();
-        long batchBytes = 0;
-        long extentCount = 0;
-        for (T element : elements) {
-            batchBytes += getBytes.applyAsLong(element);
-            extentCount += getExtentCount.applyAsLong(element);
-            if (batches.isEmpty()
-                    || batches.getLast().size() == MAX_BATCH_SIZE
-                    || batchBytes > settings.targetChunkBytes()
-                    || extentCount > MAX_BATCH_EXTENTS) {
-                batches.add(new ArrayList<>());
-                batchBytes = getBytes.applyAsLong(element);
-                extentCount = getExtentCount.applyAsLong(element);
-            }
-            batches.getLast().add(element);
+    /** Only bytes that wait for time or memory slow the writers. One damaged object must not stop a whole node. */
+    private static long sumOverdueBytes(List<PackedSegment> segments, Set<Long> skippedIds) {
+        long overdueBytes = 0;
+        for (PackedSegment segment : segments) {
+            overdueBytes += skippedIds.contains(segment.getSegmentId()) ? 0 : segment.getOverdueBytes();
         }
-        return batches;
+        return overdueBytes;
+    }
+
+    private void reportOverdueBytes(long overdueBytes) {
+        long deltaBytes;
+        synchronized (this) {
+            deltaBytes = (closed ? 0 : overdueBytes) - reportedOverdueBytes;
+            reportedOverdueBytes += deltaBytes;
+        }
+        memory.addOverdueBytes(deltaBytes);
     }
 }

@@ -15,6 +15,7 @@ final class PackedSegment {
     private long packedBytes;
     private int extentCount;
     private long ageMillis;
+    private long overdueBytes;
     private boolean evictionRequired;
 
     PackedSegment(long segmentId, CompactionSettings settings) {
@@ -24,6 +25,9 @@ final class PackedSegment {
 
     /** Adds the next extent, whose pack is {@code packAgeMillis} old. */
     void addExtent(PackRow.LiveExtent extent, long packAgeMillis) {
+        if (fillsChunk() || ageMillis - packAgeMillis >= settings.maxPackAge().toMillis()) {
+            overdueBytes += extent.length();
+        }
         startOffset = Math.min(startOffset, extent.startOffset());
         endOffset = Math.max(endOffset, extent.getEndOffset());
         packedBytes += extent.length();
@@ -52,6 +56,14 @@ final class PackedSegment {
 
     long getPackedBytes() {
         return packedBytes;
+    }
+
+    /**
+     * Returns the bytes that arrived after the segment needed compaction. Unlike the bytes that are due, they grow no faster
+     * than the ingest, even when all segments become due together.
+     */
+    long getOverdueBytes() {
+        return overdueBytes;
     }
 
     int getExtentCount() {

@@ -2,12 +2,12 @@ package io.epochstore.core.maintenance.compaction;
 
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.metadata.ExtentRow;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
  * The GETs that fetch the inputs of a batch.
@@ -17,24 +17,38 @@ import java.util.stream.Collectors;
  */
 record ReadPlan(List<List<ChunkExtent>> requests, long sizeBytes) {
     /** Up to this many unneeded bytes between two extents cost less than a second request. */
-    private static final int MAX_GAP_BYTES = 128 << 10;
+    private static final int MAX_GAP_BYTES = 512 << 10;
+
+    /** Extents share a GET up to this size, whose transfer takes about three times the latency of a request. */
+    private static final int MAX_REQUEST_BYTES = 8 << 20;
 
     /** The limit on all gaps, relative to the needed bytes. Gaps occupy memory until the batch ends. */
     private static final double MAX_GAP_FRACTION = 0.25;
 
-    static ReadPlan coalesceExtents(List<ChunkExtent> extents) {
-        Map<ChunkKey, List<ChunkExtent>> extentsByChunk = extents.stream()
-                .sorted(Comparator.comparingInt(ChunkExtent::position))
-                .collect(Collectors.groupingBy(ChunkExtent::chunk, LinkedHashMap::new, Collectors.toList()));
-        long remainingGapBytes = (long) (MAX_GAP_FRACTION
-                * extents.stream().mapToLong(ChunkExtent::length).sum());
+    /** Omits inputs in log chunks, whose positions only their headers have. */
+    static ReadPlan coalesceInputs(List<CompactionJob> jobs) {
+        Map<ChunkKey, List<ChunkExtent>> extentsByChunk = new LinkedHashMap<>();
+        long remainingGapBytes = 0;
+        for (CompactionJob job : jobs) {
+            remainingGapBytes += (long) (MAX_GAP_FRACTION * job.getLength());
+            for (ExtentRow input : job.inputs()) {
+                if (!input.isInLog()) {
+                    extentsByChunk
+                            .computeIfAbsent(input.chunk(), _ -> new ArrayList<>())
+                            .add(input.getLocation());
+                }
+            }
+        }
         List<List<ChunkExtent>> requests = new ArrayList<>();
         for (List<ChunkExtent> sorted : extentsByChunk.values()) {
+            sorted.sort(Comparator.comparingInt(ChunkExtent::position));
             int firstIndex = 0;
             for (int index = 1; index < sorted.size(); index++) {
                 int gapBytes =
                         sorted.get(index).position() - sorted.get(index - 1).getEndPosition();
-                if (gapBytes <= Math.min(MAX_GAP_BYTES, remainingGapBytes)) {
+                int requestBytes = sorted.get(index).getEndPosition()
+                        - sorted.get(firstIndex).position();
+                if (gapBytes <= Math.min(MAX_GAP_BYTES, remainingGapBytes) && requestBytes <= MAX_REQUEST_BYTES) {
                     remainingGapBytes -= gapBytes;
                 } else {
                     requests.add(sorted.subList(firstIndex, index));

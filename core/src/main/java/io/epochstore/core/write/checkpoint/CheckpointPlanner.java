@@ -16,11 +16,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Assigns the payloads of a checkpoint to packs and segment chunks. Thread-safe. */
-record CheckpointPlanner(EpochContext context, VersionSet versions, DirectChunkPolicy directChunks) {
+record CheckpointPlanner(
+        EpochContext context, VersionSet versions, DirectChunkPolicy directChunks, Set<Long> directSegmentIds) {
     /**
      * The size of a pack for each millisecond in which the checkpoint's log was written. A PUT carries about 90 MB/s, so
      * the parallel uploads hold the log in memory for a ninth of that time.
@@ -45,7 +47,7 @@ record CheckpointPlanner(EpochContext context, VersionSet versions, DirectChunkP
         int targetBytes = Math.clamp(logMillis * PACK_BYTES_PER_LOG_MILLI, MIN_TARGET_PACK_BYTES, MAX_CHUNK_BYTES);
         List<PlannedChunk> plan = new ArrayList<>();
         List<SegmentRun> packed = SegmentRun.groupBySegment(log, contents::getIntactSections);
-        List<SegmentRun> direct = directChunks.selectDirectRuns(packed);
+        List<SegmentRun> direct = directChunks.selectDirectRuns(packed, directSegmentIds);
         packed.removeAll(new HashSet<>(direct));
         for (SegmentRun run : direct) {
             for (SegmentRun part : run.splitEvenly(MAX_CHUNK_BYTES)) {

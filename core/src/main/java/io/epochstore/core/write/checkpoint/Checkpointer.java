@@ -6,6 +6,7 @@ import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OneShotTimer;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.LiveChunk;
+import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -58,12 +59,13 @@ public final class Checkpointer implements AutoCloseable {
             CommittedState state,
             VersionSet versions,
             Publisher publisher,
-            MemoryBudget recoveryBudget) {
+            MemoryBudget recoveryBudget,
+            DirectChunkPolicy directChunks) {
         this.context = context;
         this.settings = settings;
         this.state = state;
         this.publisher = publisher;
-        this.uploader = new CheckpointUploader(context, versions, recoveryBudget, settings.segmentChunkBytes());
+        this.uploader = new CheckpointUploader(context, versions, recoveryBudget, directChunks);
         this.timer = new OneShotTimer(context.executor(), this::requestCheckpoint);
     }
 
@@ -137,7 +139,8 @@ public final class Checkpointer implements AutoCloseable {
             timer.cancel();
             List<LiveChunk> log = takePrefix();
             unpublishedCount++;
-            uploads.addLast(context.getScheduler().fork("checkpoint", () -> uploader.upload(log)));
+            uploads.addLast(context.getScheduler()
+                    .fork("checkpoint", () -> RequestClass.CHECKPOINT.call(() -> uploader.uploadCheckpoint(log))));
             context.executeAfter(uploads.getLast(), _ -> {
                 state.releaseContents(log);
                 publishUploaded();

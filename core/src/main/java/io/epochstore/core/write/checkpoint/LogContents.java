@@ -3,6 +3,7 @@ package io.epochstore.core.write.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.format.chunk.ExtentContent;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.UnreadableRangeException;
@@ -24,10 +25,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Holds the bytes of one checkpoint's log chunks. One task loads and closes it; in between, any task may read it. */
+/** Holds the bytes of one checkpoint's log chunks. Confined to the checkpoint's task, except while it loads them. */
 final class LogContents implements AutoCloseable {
+    /** Bounds the tasks, each of which reads and verifies one inherited chunk at a time. */
     private static final int MAX_CONCURRENT_READS = 32;
+
+    /** Sections below this mean size cost more as components of a buffer and of a system call than their copy does. */
+    private static final int MIN_MEAN_SECTION_BYTES = 4096;
 
     /** About four times the heap that a checkpoint needs for a section, because the budget is sized for direct memory. */
     private static final int SECTION_CHARGE_BYTES = 512;
@@ -36,6 +42,7 @@ final class LogContents implements AutoCloseable {
     private final MemoryBudget recoveryBudget;
     private final Map<LogKey, LogChunk> chunks = new ConcurrentHashMap<>();
     private final Map<LogKey, SalvagedSections> salvagedSections = new ConcurrentHashMap<>();
+    private final List<ByteBuf> copyBuffers = new ArrayList<>();
     private long chargedBytes;
 
     LogContents(EpochContext context, MemoryBudget recoveryBudget) {
@@ -118,8 +125,38 @@ final class LogContents implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns the bytes of {@code run} as slices, which are valid until {@link #close}. */
-    List<ByteBuf> sliceRun(SegmentRun run) {
+    /** Returns an extent for each of {@code runs}, whose bytes are valid until {@link #close}. */
+    List<ExtentContent> encodeRuns(List<SegmentRun> runs) {
+        ByteBuf copies = tryAllocateCopies(runs);
+        List<ExtentContent> extents = new ArrayList<>(runs.size());
+        for (SegmentRun run : runs) {
+            List<ByteBuf> slices = copies != null && isFragmented(run) ? List.of(copyRun(run, copies)) : sliceRun(run);
+            extents.add(
+                    ExtentContent.encodeBytes(run.getSegmentId(), run.getStart().offset(), slices));
+        }
+        return extents;
+    }
+
+    /** Fragmented runs are copied only if the budget has room: waiting for it while holding inherited chunks could deadlock. */
+    private @Nullable ByteBuf tryAllocateCopies(List<SegmentRun> runs) {
+        int sizeBytes = 0;
+        for (SegmentRun run : runs) {
+            sizeBytes += isFragmented(run) ? run.getLength() : 0;
+        }
+        // Inherited logs can fill the budget, and the slices of tiny sections take far more heap than their copy.
+        if (sizeBytes == 0 || !recoveryBudget.tryAcquire(sizeBytes, recoveryBudget.getCapacityBytes() / 4)) {
+            return null;
+        }
+        chargedBytes += sizeBytes;
+        copyBuffers.add(context.allocator().buffer(sizeBytes, sizeBytes));
+        return copyBuffers.getLast();
+    }
+
+    private static boolean isFragmented(SegmentRun run) {
+        return run.getLength() / run.getSections().size() < MIN_MEAN_SECTION_BYTES;
+    }
+
+    private List<ByteBuf> sliceRun(SegmentRun run) {
         List<ByteBuf> slices = new ArrayList<>(run.getSections().size());
         for (SegmentOperations section : run.getSections()) {
             slices.add(getChunk(section).slicePayload(section));
@@ -128,7 +165,7 @@ final class LogContents implements AutoCloseable {
     }
 
     /** Appends the bytes of {@code run} to {@code target}, and returns that part of it as a slice. */
-    ByteBuf copyRun(SegmentRun run, ByteBuf target) {
+    private ByteBuf copyRun(SegmentRun run, ByteBuf target) {
         int startIndex = target.writerIndex();
         for (SegmentOperations section : run.getSections()) {
             target.writeBytes(getChunk(section).bytes(), section.payloadPosition(), section.payloadLength());
@@ -139,6 +176,7 @@ final class LogContents implements AutoCloseable {
     @Override
     public void close() {
         chunks.values().forEach(LogChunk::close);
+        copyBuffers.forEach(ByteBuf::release);
         recoveryBudget.release(chargedBytes);
     }
 

@@ -2,6 +2,7 @@ package io.epochstore.core.write.checkpoint;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstore.core.format.chunk.ChunkUploads.UploadedChunk;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -32,11 +33,10 @@ final class Publication implements Transaction {
             log.addAll(checkpoint.log());
             checkpoint.extents().forEach(extent -> tables.prepareBatch().putExtent(extent));
             checkpoint.packs().forEach(pack -> tables.prepareBatch().putPack(pack));
-            checkpoint.extents().stream()
-                    .filter(extent -> !extent.isDamaged())
-                    .map(ExtentRow::chunk)
-                    .distinct()
-                    .forEach(this::publishIntent);
+            for (UploadedChunk chunk : checkpoint.chunks()) {
+                publishIntent(chunk.key());
+                chunk.abandonedKeys().forEach(this::abandonIntent);
+            }
         }
         LogKey first = log.getFirst().getHeader().key();
         checkState(

@@ -12,6 +12,7 @@ import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OneShotTimer;
 import io.epochstore.core.write.checkpoint.TableMerger.MergeResult;
+import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -153,12 +154,15 @@ public final class Publisher implements AutoCloseable {
         MergeResult merge = unpublishedMerge;
         unpublishedMerge = null;
         publishing = true;
-        context.executeAfter(context.getScheduler().forkAction("publish", () -> publish(batch, merge)), _ -> {
-            publishing = false;
-            merging &= merge == null;
-            batch.durable.complete(null);
-            startDueWork();
-        });
+        context.executeAfter(
+                context.getScheduler()
+                        .forkAction("publish", () -> RequestClass.CHECKPOINT.run(() -> publish(batch, merge))),
+                _ -> {
+                    publishing = false;
+                    merging &= merge == null;
+                    batch.durable.complete(null);
+                    startDueWork();
+                });
     }
 
     private Batch takeWaiting() {
@@ -230,9 +234,10 @@ public final class Publisher implements AutoCloseable {
 
     private void startMerge(MergePlan plan) {
         merging = true;
-        context.startTask("merge-tables", () -> merger.mergeTables(plan), result -> {
-            unpublishedMerge = result;
-            startDueWork();
-        });
+        context.startTask(
+                "merge-tables", () -> RequestClass.CHECKPOINT.call(() -> merger.mergeTables(plan)), result -> {
+                    unpublishedMerge = result;
+                    startDueWork();
+                });
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.write.checkpoint;
 
+import io.epochstore.core.format.chunk.ChunkUploads.UploadedChunk;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.state.segment.LiveChunk;
@@ -10,4 +11,5 @@ import java.util.List;
  *
  * @param log the consecutive log chunks that it covers
  */
-record UploadedCheckpoint(List<LiveChunk> log, List<ExtentRow> extents, List<PackRow> packs) {}
+record UploadedCheckpoint(
+        List<LiveChunk> log, List<ExtentRow> extents, List<PackRow> packs, List<UploadedChunk> chunks) {}

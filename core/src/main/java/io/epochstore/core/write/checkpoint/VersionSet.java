@@ -86,6 +86,17 @@ public final class VersionSet {
                 chooseBucket());
     }
 
+    /** Returns a new key for each of the packs and segment chunks {@code stalledKeys}, and blocks until their intents are durable. */
+    public List<ChunkKey> acquireReplacementIntents(List<ChunkKey> stalledKeys) {
+        List<ChunkKey> keys = stalledKeys.stream()
+                .<ChunkKey>map(stalled -> stalled instanceof SegmentChunkKey key
+                        ? allocateSegmentChunkKey(new SegmentOffset(key.segmentId(), key.startOffset()))
+                        : allocatePackKey())
+                .toList();
+        commitIntents(keys);
+        return keys;
+    }
+
     private int chooseBucket() {
         return context.store().buckets().chooseChunkBucket();
     }

@@ -1,0 +1,121 @@
+package io.epochstore.core.format.chunk;
+
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.objectstore.CreateResult;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBufAllocator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * The concurrent uploads of one checkpoint or compaction batch. Confined to one task, which only waits for them.
+ *
+ * <p>An upload that stalls in an unhealthy bucket is abandoned, and repeated under a new key in another bucket.
+ */
+public final class ChunkUploads {
+    private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(500);
+
+    private final ContainerStore store;
+    private final Scheduler scheduler;
+    private final ByteBufAllocator allocator;
+    private final UnaryOperator<List<ChunkKey>> replaceKeys;
+    private final List<Upload> uploads = new ArrayList<>();
+
+    /**
+     * A chunk that exists in the store.
+     *
+     * @param abandonedKeys the keys of earlier attempts, whose intents are still pending
+     */
+    public record UploadedChunk(ChunkKey key, int sizeBytes, List<ChunkExtent> extents, List<ChunkKey> abandonedKeys) {}
+
+    private record Upload(
+            UploadedChunk chunk,
+            List<ExtentContent> contents,
+            ChunkBuilder builder,
+            CompletableFuture<CreateResult> result) {}
+
+    /** {@code replaceKeys} returns a new key for each given one, and blocks until their intents are durable. */
+    public ChunkUploads(
+            ContainerStore store,
+            Scheduler scheduler,
+            ByteBufAllocator allocator,
+            UnaryOperator<List<ChunkKey>> replaceKeys) {
+        this.store = store;
+        this.scheduler = scheduler;
+        this.allocator = allocator;
+        this.replaceKeys = replaceKeys;
+    }
+
+    /** Starts to create {@code key}, whose intent is durable. {@code contents} must stay valid until {@link #awaitChunks} ends. */
+    public void startUpload(ChunkKey key, List<ExtentContent> contents) {
+        uploads.add(sendChunk(key, contents, List.of()));
+    }
+
+    /** Blocks until all uploads have ended, and returns their chunks in the order of their start, or throws the first failure. */
+    public List<UploadedChunk> awaitChunks() {
+        CompletableFuture<?> answered = whenAllAnswered();
+        while (!scheduler.awaitCompletion(answered, STALL_CHECK_INTERVAL)) {
+            if (repeatStalledUploads()) {
+                answered = whenAllAnswered();
+            }
+        }
+        List<UploadedChunk> chunks = new ArrayList<>(uploads.size());
+        for (Upload upload : uploads) {
+            upload.builder.confirmUpload(Futures.getCompleted(upload.result));
+            chunks.add(upload.chunk);
+        }
+        return chunks;
+    }
+
+    private Upload sendChunk(ChunkKey key, List<ExtentContent> contents, List<ChunkKey> abandonedKeys) {
+        try (var builder = new ChunkBuilder(store, key, allocator)) {
+            List<ChunkExtent> extents = new ArrayList<>(contents.size());
+            for (ExtentContent content : contents) {
+                extents.add(builder.addExtent(content));
+            }
+            CompletableFuture<CreateResult> result = builder.startUpload(scheduler);
+            return new Upload(
+                    new UploadedChunk(key, builder.getSizeBytes(), extents, abandonedKeys), contents, builder, result);
+        }
+    }
+
+    private CompletableFuture<?> whenAllAnswered() {
+        return CompletableFuture.allOf(uploads.stream().map(Upload::result).toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Returns whether any upload was repeated. */
+    private boolean repeatStalledUploads() {
+        int[] indexes = IntStream.range(0, uploads.size())
+                .filter(index -> isStalled(uploads.get(index)))
+                .toArray();
+        if (indexes.length == 0) {
+            return false;
+        }
+        Iterator<ChunkKey> newKeys = replaceKeys
+                .apply(IntStream.of(indexes)
+                        .mapToObj(index -> uploads.get(index).chunk.key)
+                        .toList())
+                .iterator();
+        for (int index : indexes) {
+            Upload stalled = uploads.get(index);
+            stalled.result.cancel(false);
+            List<ChunkKey> abandonedKeys = new ArrayList<>(stalled.chunk.abandonedKeys);
+            abandonedKeys.add(stalled.chunk.key);
+            uploads.set(index, sendChunk(newKeys.next(), stalled.contents, abandonedKeys));
+        }
+        return true;
+    }
+
+    private boolean isStalled(Upload upload) {
+        BucketDirectory buckets = store.buckets();
+        return !upload.result.isDone() && buckets.hasBetterAlternative(buckets.locate(upload.chunk.key.format()));
+    }
+}

@@ -1,0 +1,86 @@
+package io.epochstore.core.maintenance.compaction;
+
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.api.MemoryPool;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Divides a node's direct memory between appends and compaction. Thread-safe.
+ *
+ * <p>Both hold their bytes for the duration of a PUT, so the rate of each is proportional to its memory. As the backlog of
+ * compaction grows, memory moves from the append budget to the compaction budget. That slows the writers and speeds up
+ * compaction until their rates are equal (journal/compaction-backlog.md).
+ */
+public final class CompactionMemory {
+    // Multiples of the append budget: the overdue bytes at which memory starts to move, and at which all of it has
+    // moved.
+    private static final int TOLERATED_BACKLOG_FACTOR = 8;
+    private static final int MAX_BACKLOG_FACTOR = 40;
+
+    /** A requested compaction leaves appends this multiple of the memory that they hold. */
+    private static final int APPEND_HEADROOM_FACTOR = 2;
+
+    private static final int MIN_APPEND_HEADROOM_DIVISOR = 16;
+
+    private final long appendBytes;
+    private final long compactionBytes;
+    private final MemoryBudget appendBudget;
+    private final MemoryBudget compactionBudget;
+    private final AtomicLong overdueBytes = new AtomicLong();
+    private final AtomicBoolean holdsAppendCharge = new AtomicBoolean();
+    private final AtomicInteger requestCount = new AtomicInteger();
+
+    /** Adds both budgets to {@code pool}, given their capacities without a backlog. */
+    public CompactionMemory(MemoryPool pool, long appendBytes, long compactionBytes) {
+        this.appendBytes = appendBytes;
+        this.compactionBytes = compactionBytes;
+        appendBudget = pool.createBudget(() -> appendBytes - computeMovedBytes(), MemoryPool.Priority.LOW);
+        compactionBudget = pool.createBudget(this::computeCompactionCapacity, MemoryPool.Priority.LOW);
+    }
+
+    public MemoryBudget getAppendBudget() {
+        return appendBudget;
+    }
+
+    MemoryBudget getCompactionBudget() {
+        return compactionBudget;
+    }
+
+    /** Changes the node's total of {@link PackedSegment#getOverdueBytes}. */
+    void addOverdueBytes(long deltaBytes) {
+        long newBytes = overdueBytes.addAndGet(deltaBytes);
+        boolean isFull = newBytes >= MAX_BACKLOG_FACTOR * appendBytes;
+        // A budget without charges grants one request whatever its capacity, so one byte is charged while it has none.
+        appendBudget.charge(isFull ? 1 : 0);
+        appendBudget.release(holdsAppendCharge.getAndSet(isFull) ? 1 : 0);
+    }
+
+    /** Runs a compaction that an operator waits for. Meanwhile, compaction may use the memory that appends leave idle. */
+    void runWithIdleMemory(Runnable compaction) {
+        requestCount.incrementAndGet();
+        try {
+            // Any release makes the pool apply the current capacities to the waiters of its budgets.
+            compactionBudget.release(0);
+            compaction.run();
+        } finally {
+            requestCount.decrementAndGet();
+        }
+    }
+
+    private long computeMovedBytes() {
+        long excessBytes = overdueBytes.get() - TOLERATED_BACKLOG_FACTOR * appendBytes;
+        return Math.clamp(excessBytes / (MAX_BACKLOG_FACTOR - TOLERATED_BACKLOG_FACTOR), 0, appendBytes);
+    }
+
+    private long computeCompactionCapacity() {
+        long capacityBytes = compactionBytes + computeMovedBytes();
+        if (requestCount.get() == 0) {
+            return capacityBytes;
+        }
+        long headroomBytes = Math.max(
+                APPEND_HEADROOM_FACTOR * appendBudget.getUsedBytes(), appendBytes / MIN_APPEND_HEADROOM_DIVISOR);
+        return Math.max(capacityBytes, appendBytes - headroomBytes);
+    }
+}
