@@ -64,7 +64,7 @@ final class ModelBucket extends ForwardingObjectStore {
 
     private <T> CompletableFuture<T> sendRequest(int cost, long sizeBytes, T result) {
         double nowSeconds = simulation.getElapsedTime().toNanos() / 1e9;
-        double medianSeconds = 0.028 + 0.0003 * cost + 0.015 * StrictMath.log1p(Math.min(sizeBytes, 4e6) / 5e4);
+        double medianSeconds = 0.028 + 0.0003 * cost + 0.015 * StrictMath.log1p(Math.min(sizeBytes, 4_000_000) / 5e4);
         double seconds = medianSeconds * StrictMath.exp(0.37 * random.nextGaussian()) + sizeBytes / 90e6;
         seconds *= random.nextDouble() < slowFraction ? slowMultiple : 1;
         linkBusyUntilSeconds = Math.max(linkBusyUntilSeconds, nowSeconds) + sizeBytes / bytesPerSecond;
