@@ -264,7 +264,7 @@ public final class EpochstoreClient implements AutoCloseable {
      * Opens a writer whose first append has the sequence {@code firstSequence}, to resend appends whose outcome is
      * unknown. An append whose sequence is already applied succeeds with its original offset, or fails with
      * {@link ErrorReason#RESEND_MISMATCH} if its length or CRC32C differs. A result with
-     * {@link AppendResult#UNKNOWN_OFFSET} was not compared. Any earlier writer with this id is fenced, even if the call
+     * {@link AppendResult#UNKNOWN_OFFSET} was not compared. Any earlier writer with this id is fenced, unless the call
      * fails with {@link ErrorReason#SEQUENCE_GAP} because a sequence below {@code firstSequence} is not applied.
      */
     public CompletableFuture<SegmentWriter> resumeWriter(long segmentId, UUID writerId, long firstSequence) {
@@ -341,9 +341,10 @@ public final class EpochstoreClient implements AutoCloseable {
     private CompletableFuture<SegmentWriter> startWriter(
             long segmentId, UUID writerId, boolean idExposed, OptionalLong requestedSequence) {
         return callbacks
-                .toCallbackFuture(writerOpener.openWriter(segmentId, writerId))
+                .toCallbackFuture(writerOpener.openWriter(segmentId, writerId, requestedSequence.orElse(1) - 1))
                 .thenApply(opened -> {
                     long firstSequence = requestedSequence.orElse(opened.getLastSequence() + 1);
+                    // An older node does not check this before it fences.
                     if (firstSequence > opened.getLastSequence() + 1) {
                         throw new RequestRefusedException(
                                 ErrorReason.SEQUENCE_GAP,

@@ -49,10 +49,11 @@ final class WriterOpener {
     }
 
     /** Starts a new generation of a writer. Thread-safe. The future completes on the event loop. */
-    CompletableFuture<OpenWriterReply> openWriter(long segmentId, UUID writerId) {
+    CompletableFuture<OpenWriterReply> openWriter(long segmentId, UUID writerId, long minLastSequence) {
         OpenWriterItem item = OpenWriterItem.newBuilder()
                 .setSegmentId(segmentId)
                 .setExpectedVersion(0)
+                .setMinLastSequence(minLastSequence)
                 .setWriterIdHigh(writerId.getMostSignificantBits())
                 .setWriterIdLow(writerId.getLeastSignificantBits())
                 .build();

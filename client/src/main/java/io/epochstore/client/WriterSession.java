@@ -3,6 +3,7 @@ package io.epochstore.client;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
@@ -19,6 +20,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +56,6 @@ final class WriterSession {
     private long windowBytes;
     private long acknowledgedSequence;
 
-    /** The last sequence that has succeeded or failed. */
-    private long resolvedSequence;
-
     /** Whether the pipeline lists this writer as active. */
     private boolean active;
 
@@ -66,6 +65,7 @@ final class WriterSession {
     /** When the oldest append first entered a queue, if it has been withdrawn since. */
     private @Nullable Long firstAttemptNanos;
 
+    @GuardedBy("this")
     private @Nullable Queue<DeliveryWaiter> deliveryWaiters;
 
     /** The last sequence whose result has reached the callback thread. */
@@ -88,7 +88,6 @@ final class WriterSession {
         this.generation = opened.getGeneration();
         this.lastSequenceAtOpen = opened.getLastSequence();
         this.acknowledgedSequence = firstSequence - 1;
-        this.resolvedSequence = firstSequence - 1;
         this.deliveringSequence = firstSequence - 1;
         this.deliveredSequence = firstSequence - 1;
     }
@@ -108,20 +107,15 @@ final class WriterSession {
         EventLoop loop = pipeline.getLoop();
         if (loop.getCallbacks().isCallbackThread()) {
             checkState(deliveringSequence >= sequence || failure != null, "flush would block the callback thread");
-        } else if (deliveredSequence < sequence) {
-            var waiter = new DeliveryWaiter(sequence, new CompletableFuture<>());
-            var unused = lastResult.whenComplete((result, exception) -> {
-                if (deliveringSequence >= sequence) {
-                    waiter.delivery().complete(null);
-                } else {
-                    // The application has completed the future.
-                    loop.execute(() -> addDeliveryWaiter(waiter));
-                }
-            });
+        } else {
             try {
-                loop.awaitResult(waiter.delivery());
+                loop.awaitResult(whenDeliveryStarts(sequence));
             } catch (UnavailableException interrupt) {
                 throw new OutcomeUnknownException(interrupt);
+            }
+            // The callback thread's next step completes it. A dependent action could queue behind the application's.
+            while (!lastResult.isDone()) {
+                LockSupport.parkNanos(1);
             }
         }
         Failure current = failure;
@@ -237,7 +231,7 @@ final class WriterSession {
         acknowledgedSequence = append.sequence;
         firstAttemptNanos = null;
         resolveAppend(append, () -> {
-            deliveringSequence = append.sequence;
+            startDelivery(append.sequence);
             append.result.complete(new AppendResult(append.sequence, offset));
             deliveredSequence = append.sequence;
         });
@@ -303,7 +297,7 @@ final class WriterSession {
 
     private void rejectAppend(PendingAppend append, EpochstoreException exception) {
         resolveAppend(append, () -> {
-            deliveringSequence = append.sequence;
+            startDelivery(append.sequence);
             append.result.completeExceptionally(exception);
         });
     }
@@ -312,25 +306,28 @@ final class WriterSession {
         pipeline.getBuffer().release(bufferAccount, append.payload.size());
         append.payload = ByteString.EMPTY;
         pipeline.getLoop().getCallbacks().queueCallback(completion);
-        resolvedSequence = append.sequence;
-        releaseDeliveryWaiters();
     }
 
-    private void addDeliveryWaiter(DeliveryWaiter waiter) {
+    /** Runs on the callback thread, just before the future of {@code sequence} completes. */
+    private synchronized void startDelivery(long sequence) {
+        deliveringSequence = sequence;
+        while (deliveryWaiters != null
+                && !deliveryWaiters.isEmpty()
+                && deliveryWaiters.element().sequence() <= sequence) {
+            deliveryWaiters.remove().delivery().complete(null);
+        }
+    }
+
+    private synchronized CompletableFuture<Void> whenDeliveryStarts(long sequence) {
+        if (deliveringSequence >= sequence) {
+            return CompletableFuture.allOf();
+        }
         if (deliveryWaiters == null) {
             deliveryWaiters = new PriorityQueue<>(1, Comparator.comparingLong(DeliveryWaiter::sequence));
         }
+        var waiter = new DeliveryWaiter(sequence, new CompletableFuture<>());
         deliveryWaiters.add(waiter);
-        releaseDeliveryWaiters();
-    }
-
-    private void releaseDeliveryWaiters() {
-        while (deliveryWaiters != null
-                && !deliveryWaiters.isEmpty()
-                && deliveryWaiters.element().sequence() <= resolvedSequence) {
-            CompletableFuture<Void> delivery = deliveryWaiters.remove().delivery();
-            pipeline.getLoop().getCallbacks().queueCallback(() -> delivery.complete(null));
-        }
+        return waiter.delivery();
     }
 
     private record DeliveryWaiter(long sequence, CompletableFuture<Void> delivery) {}

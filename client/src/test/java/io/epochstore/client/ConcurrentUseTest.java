@@ -77,6 +77,18 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void flushDoesNotWaitForCallbackThatIsAddedLater() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var result = writer.append(PAYLOAD);
+        var flush = startBlockingCall(writer::flush);
+        var callback = result.thenRun(flush::join);
+
+        nodeA.takeAppend().acknowledge(0);
+
+        assertThat(callback).succeedsWithin(Duration.ofSeconds(30));
+    }
+
+    @Test
     void writerIsRemovedOnlyAfterCallbackOfLastAppend() throws Exception {
         SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
         var release = new CompletableFuture<Void>();

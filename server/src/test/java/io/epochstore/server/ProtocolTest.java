@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.AdminClient;
+import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendHeader;
@@ -64,6 +65,24 @@ class ProtocolTest {
     static void stopNode() {
         channel.shutdownNow();
         cluster.close();
+    }
+
+    @Test
+    void resumptionWithAGapFencesNothing() {
+        EpochstoreClient client = cluster.getClient();
+        long segmentId = cluster.createSegment(0);
+        SegmentWriter writer = client.openWriter(segmentId).join();
+        assertThat(writer.append(new byte[1]).join().sequence()).isOne();
+
+        assertThatThrownBy(client.resumeWriter(segmentId, writer.getWriterId(), 3)::join)
+                .cause()
+                .hasFieldOrPropertyWithValue("reason", ErrorReason.SEQUENCE_GAP);
+
+        assertThat(writer.append(new byte[1]).join().offset()).isOne();
+        assertThat(client.resumeWriter(segmentId, writer.getWriterId(), 3)
+                        .join()
+                        .getNextSequence())
+                .isEqualTo(3);
     }
 
     @Test

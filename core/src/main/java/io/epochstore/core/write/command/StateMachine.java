@@ -117,6 +117,12 @@ final class StateMachine {
         if (openToken != 0 && openToken == writers.getOpenToken(writer)) {
             return new OpenedWriter(generation, writers.getLastSequence(writer));
         }
+        if (writers.getLastSequence(writer) < opening.minLastSequence()) {
+            throw new ContainerException(
+                    ErrorCode.SEQUENCE_GAP,
+                    "writer %s is not opened: it resumes after sequence %d, but its last one is %d"
+                            .formatted(key.writerId(), opening.minLastSequence(), writers.getLastSequence(writer)));
+        }
         long expectedGeneration = opening.expectedGeneration().orElse(generation);
         if (expectedGeneration != generation) {
             throw Rejections.newVersionMismatch("writer " + key.writerId(), expectedGeneration, generation);

@@ -93,7 +93,8 @@ public final class OpenWriterCall {
                 .map(request::getWriters)
                 .map(item -> new WriterOpening(
                         new WriterKey(item.getSegmentId(), new UUID(item.getWriterIdHigh(), item.getWriterIdLow())),
-                        Calls.toOptional(item.hasExpectedVersion(), item.getExpectedVersion())))
+                        Calls.toOptional(item.hasExpectedVersion(), item.getExpectedVersion()),
+                        item.getMinLastSequence()))
                 .toList();
         router.dispatchRequest(
                 containerId,
