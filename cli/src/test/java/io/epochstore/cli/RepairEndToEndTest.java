@@ -1,5 +1,6 @@
 package io.epochstore.cli;
 
+import io.epochstore.core.format.layout.ChunkKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -45,6 +46,7 @@ class RepairEndToEndTest {
             String loss = "'truck': offsets 0 to 10, with " + key;
             assertThat(runCommand(0, "repair", "--dry-run", store)).contains(loss, "Would repair 1 of 4 containers");
             assertThat(runCommand(ExitCodes.DATA_CORRUPTED, "fsck", store)).contains("MISSING " + key);
+            verifyCheckByContainer(store, key, directory.resolve("state.json"));
             JsonNode summary = parseJson(runCommand(0, "repair", "--object", key, "--json", store));
 
             assertThat(summary.get("lostBytes").longValue()).isEqualTo(10);
@@ -56,6 +58,19 @@ class RepairEndToEndTest {
             runCommand(ExitCodes.INVALID_INPUT, "repair", "--container=4", store);
             runCommand(ExitCodes.INVALID_INPUT, "repair", "--object=truck", store);
         }
+    }
+
+    private static void verifyCheckByContainer(String store, String missingKey, Path stateFile) throws IOException {
+        int damagedId = ChunkKey.parse(missingKey).orElseThrow().containerId();
+        for (int firstId : List.of(0, 2)) {
+            int exitCode = damagedId / 2 == firstId / 2 ? ExitCodes.DATA_CORRUPTED : 0;
+            runCommand(exitCode, "fsck", "--container=" + firstId + "-" + (firstId + 1), "--state-file=" + stateFile, store);
+            assertThat(stateFile).doesNotExist();
+        }
+        runCommand(ExitCodes.INVALID_INPUT, "fsck", "--container=2-4", store);
+        Files.writeString(stateFile, "notes");
+        runCommand(ExitCodes.INVALID_INPUT, "fsck", "--state-file=" + stateFile, store);
+        assertThat(stateFile).hasContent("notes");
     }
 
     private static JsonNode parseJson(String text) throws IOException {

@@ -1,5 +1,17 @@
 package io.epochstore.cli.store;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import org.jspecify.annotations.Nullable;
+import io.epochstore.core.tools.fsck.FsckCheckpoint;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochstore.cli.config.StoreOption;
@@ -23,7 +35,7 @@ import picocli.CommandLine.Spec;
         name = "fsck",
         description = {
             "Check the store for gaps and for missing, corrupt and leaked objects.",
-            "Needs no node and writes nothing. Exits with 7 if it finds a problem."
+            "Needs no node and writes no object. Exits with 7 if it finds a problem."
         })
 public final class FsckCommand implements Callable<Integer> {
     @Spec
@@ -35,14 +47,27 @@ public final class FsckCommand implements Callable<Integer> {
     @Mixin
     private SamplingOptions sampling;
 
+    @Option(
+            names = "--container",
+            split = ",",
+            paramLabel = "ID[-ID]",
+            description = "Check only these containers or inclusive ranges, for example to split a check over machines.")
+    private @Nullable List<String> containerRanges;
+
+    @Option(
+            names = "--state-file",
+            paramLabel = "FILE",
+            description = "Save the progress in this file, and resume from it if it exists. A finished check deletes it.")
+    private @Nullable Path statePath;
+
     @Option(names = "--json", description = "Print the report as JSON.")
     private boolean json;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         FsckReport report = checkStore(sampling.toFsckOptions());
         ObjectNode fields = new ObjectMapper().valueToTree(report);
-        fields.put("segments", report.segments().size());
+        fields.set("segments", fields.remove("segmentCount"));
         PrintWriter output = spec.commandLine().getOut();
         if (json) {
             output.println(fields.toPrettyString());
@@ -53,23 +78,70 @@ public final class FsckCommand implements Callable<Integer> {
             report.quarantine().forEach(object -> output.println(ReportLines.formatQuarantinedObject(object)));
             report.problems().forEach(problem -> output.println(ReportLines.formatProblem(problem)));
         }
+        if (statePath != null && !output.checkError()) {
+            Files.deleteIfExists(statePath);
+        }
         return report.hasProblems() ? ExitCodes.DATA_CORRUPTED : 0;
     }
 
-    private FsckReport checkStore(FsckOptions options) {
+    private FsckReport checkStore(FsckOptions options) throws IOException {
         try (ClusterStore source = ClusterStore.open(store, "fsck")) {
+            List<Integer> containerIds = selectContainers(source.cluster().containerCount());
             var fsck = new Fsck(source.objects(), source.buckets(), source.cluster(), source.environment(), options);
-            try (var _ = new ProgressReporter(spec, () -> formatProgress(fsck.getProgress(), source.cluster()))) {
-                return fsck.run();
+            Supplier<String> progress = () -> formatProgress(fsck.getProgress(), containerIds.size());
+            if (statePath == null) {
+                return runCheck(fsck, Lists.transform(containerIds, FsckCheckpoint::createInitial), progress);
             }
+            var stateFile = new FsckStateFile(statePath, source.cluster().clusterId(), options);
+            List<FsckCheckpoint> checkpoints = stateFile.readCheckpoints(containerIds);
+            // An unwritable file fails the command before any work is done.
+            stateFile.writeCheckpoints(checkpoints);
+            return runCheck(fsck, checkpoints, () -> progress.get() + saveState(fsck, stateFile));
         }
     }
 
-    private static String formatProgress(Fsck.Progress progress, ClusterRecord cluster) {
+    private FsckReport runCheck(Fsck fsck, List<FsckCheckpoint> checkpoints, Supplier<String> reportProgress) {
+        try (var _ = new ProgressReporter(spec, reportProgress)) {
+            return fsck.resume(checkpoints);
+        }
+    }
+
+    /** Returns the end of a progress line. A failure does not stop the check. */
+    private static String saveState(Fsck fsck, FsckStateFile stateFile) {
+        try {
+            stateFile.writeCheckpoints(fsck.getCheckpoints());
+            return "";
+        } catch (IOException failure) {
+            return "; cannot write --state-file: " + failure;
+        }
+    }
+
+    private List<Integer> selectContainers(int containerCount) {
+        IntStream containerIds = containerRanges == null
+                ? IntStream.range(0, containerCount)
+                : containerRanges.stream().flatMapToInt(range -> parseRange(range, containerCount));
+        List<Integer> selected = containerIds.distinct().sorted().boxed().toList();
+        checkArgument(!selected.isEmpty(), "--container selects no container");
+        return selected;
+    }
+
+    private static IntStream parseRange(String range, int containerCount) {
+        List<String> bounds = Splitter.on('-').trimResults().limit(2).splitToList(range);
+        int firstId = requireNonNullElse(Ints.tryParse(bounds.getFirst()), -1);
+        int lastId = requireNonNullElse(Ints.tryParse(bounds.getLast()), -1);
+        checkArgument(
+                firstId >= 0 && firstId <= lastId && lastId < containerCount,
+                "--container '%s' is not an id or an ascending range within 0-%s",
+                range,
+                containerCount - 1);
+        return IntStream.rangeClosed(firstId, lastId);
+    }
+
+    private static String formatProgress(Fsck.Progress progress, int containerCount) {
         return "%s of %s containers finished, %s objects checked, %s MB verified, %s objects listed"
                 .formatted(
                         progress.finishedContainers(),
-                        cluster.containerCount(),
+containerCount,
                         progress.checkedObjects(),
                         progress.verifiedBytes() / 1_000_000,
                         progress.listedObjects());

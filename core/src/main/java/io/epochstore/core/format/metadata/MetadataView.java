@@ -156,6 +156,18 @@ public sealed class MetadataView permits MetadataBatch {
         return scanTable(Table.PENDING_MARKS, firstSegmentId).map(row -> codec.decodeKeyField(row.getKey(), 0));
     }
 
+    public boolean hasPendingMark(long segmentId) {
+        return rows.get(Table.PENDING_MARKS.encodeKey(segmentId)).isPresent();
+    }
+
+    /** Returns the earliest due time of the segment's entries in the retention queue. */
+    public long findRetentionDueTimeMillis(long segmentId) {
+        return Stream.concat(Stream.of(RetentionRow.IMMEDIATELY), getRetentionTimes(List.of(segmentId)).getFirst().stream())
+                .filter(timeMillis -> rows.get(new RetentionRow(timeMillis, segmentId).encodeKey()).isPresent())
+                .findFirst()
+                .orElse(RetentionRow.NEVER);
+    }
+
     /** Scans the retention queue from {@code first} on, up to the entries that are due at {@code maxDueTimeMillis}. */
     public Stream<RetentionRow> scanRetentionQueue(RetentionRow first, long maxDueTimeMillis) {
         return rows.scan(first.encodeKey(), Table.RETENTION_QUEUE.getEnd(maxDueTimeMillis))

@@ -1,5 +1,6 @@
 package io.epochstore.core.tools.fsck;
 
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
 import com.google.common.collect.Lists;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -27,7 +28,11 @@ record CheckContext(
     /** The number of rows or objects that a check handles at a time. */
     static final int PAGE_SIZE = 1024;
 
+    /** Bounds the memory of reads that may include payloads. */
     private static final int MAX_CONCURRENT_OBJECTS = 8;
+
+    /** For reads of footers and single bytes, which cost latency but no memory. */
+    static final int MAX_CONCURRENT_PROBES = 64;
 
     private record Failure<T>(T item, CorruptObjectException exception) {}
 
@@ -38,12 +43,16 @@ record CheckContext(
      * @param isReferenced decides whether an item that fails is still needed
      */
     <T> boolean verifyAll(List<T> items, ToLongFunction<T> verifier, BiPredicate<Version, T> isReferenced) {
-        findings.addToTotal(Findings.Total.CHECKED_OBJECTS, items.size());
+        return verifyAll(MAX_CONCURRENT_OBJECTS, items, verifier, isReferenced);
+    }
+
+    <T> boolean verifyAll(int concurrency, List<T> items, ToLongFunction<T> verifier, BiPredicate<Version, T> isReferenced) {
+        findings.addToTotal(Total.CHECKED_OBJECTS, items.size());
         List<Failure<T>> failures = new ArrayList<>();
         try {
             // The rereads of all failed items share one timeout.
             return inspector.getStore().rereadOnFailure(() -> {
-                List<Failure<T>> remaining = findFailures(
+                List<Failure<T>> remaining = findFailures(concurrency, 
                         failures.isEmpty() ? items : Lists.transform(failures, Failure::item), verifier, isReferenced);
                 failures.clear();
                 failures.addAll(remaining);
@@ -68,7 +77,7 @@ record CheckContext(
     }
 
     <T, R> List<R> mapInParallel(List<T> items, Function<T, R> function) {
-        return Parallel.map(environment.scheduler(), "fsck-object", MAX_CONCURRENT_OBJECTS, items, function);
+        return Parallel.map(environment.scheduler(), "fsck-object", MAX_CONCURRENT_PROBES, items, function);
     }
 
     /** Returns true with probability {@code fraction}. Thread-safe. */
@@ -76,9 +85,8 @@ record CheckContext(
         return fraction >= 1 || (fraction > 0 && environment.random().nextDouble() < fraction);
     }
 
-    private <T> List<Failure<T>> findFailures(
-            List<T> items, ToLongFunction<T> verifier, BiPredicate<Version, T> isReferenced) {
-        List<Failure<T>> failures = mapInParallel(items, item -> tryVerify(item, verifier)).stream()
+    private <T> List<Failure<T>> findFailures(int concurrency, List<T> items, ToLongFunction<T> verifier, BiPredicate<Version, T> isReferenced) {
+        List<Failure<T>> failures = Parallel.map(environment.scheduler(), "fsck-object", concurrency, items, item -> tryVerify(item, verifier)).stream()
                 .flatMap(Optional::stream)
                 .toList();
         if (failures.stream().anyMatch(failure -> failure.exception().isMissing())) {
@@ -91,7 +99,7 @@ record CheckContext(
 
     private <T> Optional<Failure<T>> tryVerify(T item, ToLongFunction<T> verifier) {
         try {
-            findings.addToTotal(Findings.Total.VERIFIED_BYTES, verifier.applyAsLong(item));
+            findings.addToTotal(Total.VERIFIED_BYTES, verifier.applyAsLong(item));
             return Optional.empty();
         } catch (CorruptObjectException exception) {
             return Optional.of(new Failure<>(item, exception));

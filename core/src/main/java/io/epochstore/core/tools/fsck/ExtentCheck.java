@@ -1,5 +1,7 @@
 package io.epochstore.core.tools.fsck;
 
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
+import org.jspecify.annotations.Nullable;
 import static io.epochstore.core.tools.fsck.CheckContext.PAGE_SIZE;
 
 import com.google.common.math.LongMath;
@@ -20,6 +22,9 @@ import java.util.Optional;
 
 /** Checks that extents cover each segment without a gap or overlap, and verifies the segment chunks that they reference. */
 final class ExtentCheck {
+    /** Each batch ends by waiting for its slowest read. */
+    private static final int BATCH_SIZE = 2 * PAGE_SIZE;
+
     /**
      * Consecutive extents of one version.
      *
@@ -31,31 +36,37 @@ final class ExtentCheck {
     private final CheckContext context;
     private final ContainerInspector inspector;
     private final List<ExtentRow> pendingChunks = new ArrayList<>();
+    private int pendingRowCount;
 
     ExtentCheck(CheckContext context) {
         this.context = context;
         this.inspector = context.inspector();
     }
 
-    void verifySegments(List<FsckReport.Segment> segments) {
-        segments.forEach(this::verifySegment);
+    void verifySegments(List<FsckReport.Segment> segments, Position start) {
+        for (FsckReport.Segment segment : segments) {
+            long segmentId = segment.segmentId();
+            if (segmentId >= start.segmentId()) {
+                verifySegment(segment, segmentId == start.segmentId() ? start.offset() : 0);
+                finishFullBatch(Position.atExtent(segmentId + 1, 0));
+            }
+        }
         verifyPendingChunks();
     }
 
-    private void verifySegment(FsckReport.Segment segment) {
+    private void verifySegment(FsckReport.Segment segment, long startOffset) {
         List<Damage.DamagedRange> losses = new ArrayList<>();
-        verifyPages(segment.segmentId(), losses);
+        verifyPages(segment.segmentId(), startOffset, losses);
         losses.stream()
                 .filter(range -> range.endOffset() > segment.startOffset())
                 .forEach(range -> context.findings()
                         .addLostRange(FsckReport.LostRange.of(range, segment.name(), segment.startOffset())));
     }
 
-    private void verifyPages(long segmentId, List<Damage.DamagedRange> losses) {
+    private void verifyPages(long segmentId, long startOffset, List<Damage.DamagedRange> losses) {
         Optional<Page> next = readPage(
                 segmentId,
-                context.drawSample(context.options().historyRowFraction())
-                        ? 0
+                startOffset > 0 || context.drawSample(context.options().historyRowFraction()) ? startOffset
                         : inspector.runQuery(version -> findLastHistoryOffset(version.metadata(), segmentId)));
         while (next.isPresent()) {
             Page page = next.get();
@@ -70,16 +81,25 @@ final class ExtentCheck {
                     .filter(ExtentRow::isLost)
                     .forEach(extent -> LostRanges.appendExtent(losses, extent));
             page.extents().stream().filter(this::selectChunk).forEach(pendingChunks::add);
-            if (pendingChunks.size() >= PAGE_SIZE) {
-                verifyPendingChunks();
-            }
+            pendingRowCount += page.extents().size();
             if (page.extents().size() < PAGE_SIZE) {
                 if (endOffset != page.segmentLength()) {
                     context.findings().addGap(segmentId, "the extents end", page.segmentLength(), endOffset);
                 }
                 return;
             }
+            // The losses of a segment are reported at its end, so a checkpoint within it would omit them.
+            finishFullBatch(losses.isEmpty() ? Position.atExtent(segmentId, endOffset) : null);
             next = readPage(segmentId, endOffset);
+        }
+    }
+
+    private void finishFullBatch(@Nullable Position checkpoint) {
+        if (pendingRowCount >= BATCH_SIZE) {
+            verifyPendingChunks();
+            if (checkpoint != null) {
+                context.findings().saveCheckpoint(checkpoint);
+            }
         }
     }
 
@@ -161,23 +181,30 @@ final class ExtentCheck {
     }
 
     private void verifyPendingChunks() {
-        context.verifyAll(
-                pendingChunks,
-                this::verifyExtent,
-                (version, extent) -> extent.chunk() instanceof LogKey key
-                        ? version.metadata().isReferenced(key)
-                        : version.metadata().isReferenced((SegmentChunkKey) extent.chunk()));
+        List<ExtentRow> payloads = new ArrayList<>();
+        List<ExtentRow> footers = new ArrayList<>();
+        for (ExtentRow extent : pendingChunks) {
+            boolean includePayload = extent.isInLog() || context.drawSample(extent.chunk(), context.options().payloadFraction());
+            (includePayload ? payloads : footers).add(extent);
+        }
+        context.verifyAll(payloads, extent -> verifyExtent(extent, true), ExtentCheck::isReferenced);
+        context.verifyAll(CheckContext.MAX_CONCURRENT_PROBES, footers, extent -> verifyExtent(extent, false), ExtentCheck::isReferenced);
         pendingChunks.clear();
+        pendingRowCount = 0;
     }
 
-    private long verifyExtent(ExtentRow extent) {
+    private static boolean isReferenced(ContainerInspector.Version version, ExtentRow extent) {
+        return extent.chunk() instanceof LogKey key
+                ? version.metadata().isReferenced(key)
+                : version.metadata().isReferenced((SegmentChunkKey) extent.chunk());
+    }
+
+    private long verifyExtent(ExtentRow extent, boolean includePayload) {
         if (extent.isInLog()) {
             return new RangeReader(inspector.getStore(), context.environment().scheduler())
                     .readBytes(new StoredRange.Damaged(extent), extent.startOffset(), extent.length())
                     .length;
         }
-        boolean includePayload =
-                context.drawSample(extent.chunk(), context.options().payloadFraction());
         return context.chunks().verifyChunk(extent.chunk(), List.of(extent.getLocation()), includePayload);
     }
 }

@@ -1,5 +1,8 @@
 package io.epochstore.core.tools.fsck;
 
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
+import com.google.common.collect.Maps;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.metadata.QuarantineRow;
 import java.util.Comparator;
@@ -13,23 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Accumulates the problems and totals of all containers. Thread-safe. */
+/** Accumulates the problems and totals of one container, or merges those of several. Thread-safe. */
 final class Findings {
-    /** The sums that {@link FsckReport} and {@link Fsck.Progress} describe. */
-    enum Total {
-        FINISHED_CONTAINERS,
-        CHECKED_OBJECTS,
-        INCOMPLETE_CONTAINERS,
-        MARKED_OBJECTS,
-        MARKED_BYTES,
-        VERIFIED_BYTES,
-        STORED_OBJECTS,
-        STORED_BYTES,
-        SEGMENT_CHUNK_BYTES,
-        PACK_BYTES,
-        LOG_BYTES
-    }
-
     private final Map<Problem.Type, AtomicLong> problemCounts = createCounters(Problem.Type.class);
     private final Map<Total, AtomicLong> totals = createCounters(Total.class);
     private final Queue<Problem> problems = new ConcurrentLinkedQueue<>();
@@ -37,22 +25,68 @@ final class Findings {
     private final Queue<FsckReport.LostRange> lostRanges = new ConcurrentLinkedQueue<>();
     private final Queue<FsckReport.QuarantinedObject> quarantine = new ConcurrentLinkedQueue<>();
     private volatile long maxProblemsPerType = FsckReport.MAX_PROBLEMS_PER_TYPE;
+    private volatile FsckCheckpoint checkpoint;
+
+    /** Continues from {@code checkpoint}. */
+    Findings(FsckCheckpoint checkpoint) {
+        this.checkpoint = checkpoint;
+        addAll(checkpoint);
+    }
+
+    Findings createEmptyCopy() {
+        return new Findings(FsckCheckpoint.createInitial(checkpoint.containerId()));
+    }
+
+    void addAll(FsckCheckpoint other) {
+        other.totals().forEach(this::addToTotal);
+        for (Problem.Type type : Problem.Type.values()) {
+            List<Problem> listed = other.problems().stream().filter(problem -> problem.type() == type).toList();
+            listed.forEach(this::addProblem);
+            getCounter(problemCounts, type).addAndGet(other.problemCounts().getOrDefault(type, 0L) - listed.size());
+        }
+        other.problems().forEach(problem -> damagedKeys.add(problem.subject()));
+        lostRanges.addAll(other.lostRanges());
+        quarantine.addAll(other.quarantine());
+    }
+
+    /** Records that the findings cover exactly the work before {@code position}. */
+    void saveCheckpoint(Position position) {
+        checkpoint = new FsckCheckpoint(
+                checkpoint.containerId(),
+                position,
+                Maps.transformValues(totals, AtomicLong::get),
+                Maps.transformValues(problemCounts, AtomicLong::get),
+                List.copyOf(problems),
+                List.copyOf(lostRanges),
+                List.copyOf(quarantine));
+    }
+
+    FsckCheckpoint getCheckpoint() {
+        return checkpoint;
+    }
+
+    Position getPosition() {
+        return checkpoint.position();
+    }
 
     void keepAllProblems() {
         maxProblemsPerType = Long.MAX_VALUE;
     }
 
     void addProblem(Problem.Type type, String subject, String detail) {
-        if (getCounter(problemCounts, type).incrementAndGet() <= maxProblemsPerType) {
-            problems.add(new Problem(type, subject, detail));
+        addProblem(new Problem(type, subject, detail));
+    }
+
+    void addProblem(Problem problem) {
+        if (getCounter(problemCounts, problem.type()).incrementAndGet() <= maxProblemsPerType) {
+            problems.add(problem);
         }
     }
 
     /** Counts each object once, however many of its parts are damaged. */
     void addDamage(CorruptObjectException exception) {
         if (damagedKeys.add(exception.getKey())) {
-            Problem problem = Problem.of(exception);
-            addProblem(problem.type(), problem.subject(), problem.detail());
+            addProblem(Problem.of(exception));
         }
     }
 
@@ -85,9 +119,7 @@ final class Findings {
                 getTotal(Total.INCOMPLETE_CONTAINERS),
                 getTotal(Total.MARKED_OBJECTS),
                 getTotal(Total.MARKED_BYTES),
-                segments.stream()
-                        .mapToLong(segment -> segment.length() - segment.startOffset())
-                        .sum(),
+                getTotal(Total.RETAINED_BYTES),
                 getTotal(Total.VERIFIED_BYTES),
                 getTotal(Total.STORED_OBJECTS),
                 getTotal(Total.STORED_BYTES),
@@ -106,7 +138,8 @@ final class Findings {
                 problems.stream()
                         .sorted(Comparator.comparing(Problem::type).thenComparing(Problem::subject))
                         .toList(),
-                segments);
+                getTotal(Total.SEGMENTS),
+ segments);
     }
 
     private long countProblems(Problem.Type type) {

@@ -1,5 +1,14 @@
 package io.epochstore.core.tools.fsck;
 
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Phase;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import static com.google.common.base.Preconditions.checkState;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
@@ -18,7 +27,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Checks a cluster's store: contiguity, checksums, footers against tables, and missing and leaked objects.
+ * Checks a cluster's store: contiguity, checksums, footers against tables, and missing and leaked objects. An instance
+ * runs one check.
  *
  * <p>Memory grows with the number of segments and packs, but not with the length of history. {@link ContainerInspector}
  * explains why a live cluster causes no false finding.
@@ -32,7 +42,8 @@ public final class Fsck {
     private final Environment environment;
     private final FsckOptions options;
     private final ChunkVerifier chunks;
-    private final Findings findings = new Findings();
+    private final BlockCache cache = new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES);
+    private volatile List<Findings> containers = List.of();
 
     /** The work that a check has done so far. */
     public record Progress(long finishedContainers, long checkedObjects, long verifiedBytes, long listedObjects) {}
@@ -57,83 +68,87 @@ public final class Fsck {
         this.chunks = new ChunkVerifier(objects, cluster.clusterId(), environment.scheduler());
     }
 
-    /** Checks every container. Blocks; call it once. Damage in one container does not stop the check of the others. */
+    /** Checks every container. Blocks. Damage in one container does not stop the check of the others. */
     public FsckReport run() {
-        var cache = new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES);
-        List<Integer> containerIds =
-                IntStream.range(0, cluster.containerCount()).boxed().toList();
-        List<List<FsckReport.Segment>> segments = Parallel.map(
-                environment.scheduler(),
-                "fsck-container",
-                MAX_CONCURRENT_CONTAINERS,
-                containerIds,
-                containerId -> checkContainer(containerId, cache, Set.of(), /* findsLeaks= */ true));
-        return findings.buildReport(segments.stream().flatMap(List::stream).toList());
+        addContainers(IntStream.range(0, cluster.containerCount()).mapToObj(FsckCheckpoint::createInitial).toList());
+        Map<Integer, List<FsckReport.Segment>> segments = new ConcurrentSkipListMap<>();
+        return checkContainers(segments::put).buildReport(segments.values().stream().flatMap(List::stream).toList());
+    }
+
+    /** Like {@link #run}, but continues the checks of {@code checkpoints}, and only counts their segments. */
+    public FsckReport resume(List<FsckCheckpoint> checkpoints) {
+        addContainers(checkpoints);
+        return checkContainers((_, _) -> {}).buildReport(List.of());
     }
 
     /**
-     * Checks one container without listing it, and reports every problem, however many there are. Blocks; call it once,
-     * in place of {@link #run}.
+     * Checks one container without listing it, and reports every problem, however many there are. Blocks.
      *
      * @param requiredKeys chunks that every sample includes
      */
     public FsckReport findDamage(int containerId, Collection<ChunkKey> requiredKeys) {
+        addContainers(List.of(FsckCheckpoint.createInitial(containerId)));
+        Findings findings = containers.getFirst();
         findings.keepAllProblems();
-        var cache = new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES);
-        return findings.buildReport(
-                checkContainer(containerId, cache, Set.copyOf(requiredKeys), /* findsLeaks= */ false));
+        List<FsckReport.Segment> segments = new ArrayList<>();
+        checkContainer(findings, Set.copyOf(requiredKeys), /* findsLeaks= */ false, segments::addAll);
+        return findings.buildReport(segments);
     }
 
-    /** Returns the progress of {@link #run}. Thread-safe. */
+    /** Returns the progress of the check. Thread-safe. */
     public Progress getProgress() {
         return new Progress(
-                findings.getTotal(Findings.Total.FINISHED_CONTAINERS),
-                findings.getTotal(Findings.Total.CHECKED_OBJECTS),
-                findings.getTotal(Findings.Total.VERIFIED_BYTES),
-                findings.getTotal(Findings.Total.STORED_OBJECTS));
+                sumTotal(Total.FINISHED_CONTAINERS),
+                sumTotal(Total.CHECKED_OBJECTS),
+                sumTotal(Total.VERIFIED_BYTES),
+                sumTotal(Total.STORED_OBJECTS));
     }
 
-    private List<FsckReport.Segment> checkContainer(
-            int containerId, BlockCache cache, Set<ChunkKey> requiredKeys, boolean findsLeaks) {
-        var store = new ContainerStore(
-                objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
+    /** Returns the latest checkpoint of each container, or none before the check starts. Thread-safe. */
+    public List<FsckCheckpoint> getCheckpoints() {
+        return containers.stream().map(Findings::getCheckpoint).toList();
+    }
+
+    private long sumTotal(Total total) {
+        return containers.stream().mapToLong(findings -> findings.getTotal(total)).sum();
+    }
+
+    private void addContainers(List<FsckCheckpoint> checkpoints) {
+        checkState(containers.isEmpty(), "this instance has already run a check");
+        containers = checkpoints.stream().map(Findings::new).toList();
+    }
+
+    /** Returns the merged findings. */
+    private Findings checkContainers(BiConsumer<Integer, List<FsckReport.Segment>> onSegments) {
+        Parallel.forEach(
+                environment.scheduler(),
+                "fsck-container",
+                MAX_CONCURRENT_CONTAINERS,
+                containers.stream().filter(findings -> findings.getPosition().phase() != Phase.FINISHED).toList(),
+                findings -> checkContainer(
+                        findings,
+                        Set.of(),
+                        /* findsLeaks= */ true,
+                        segments -> onSegments.accept(findings.getCheckpoint().containerId(), segments)));
+        var merged = new Findings(FsckCheckpoint.createInitial(0));
+        getCheckpoints().forEach(merged::addAll);
+        return merged;
+    }
+
+    private void checkContainer(
+            Findings findings, Set<ChunkKey> requiredKeys, boolean findsLeaks, Consumer<List<FsckReport.Segment>> onSegments) {
+        int containerId = findings.getCheckpoint().containerId();
+        var store = new ContainerStore(objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
+        boolean complete = false;
         try {
-            var context = new CheckContext(
-                    new ContainerInspector(store, environment, cache),
-                    chunks,
-                    options,
-                    requiredKeys,
-                    findings,
-                    environment);
-            var systemCheck = new SystemChunkCheck(context);
-            systemCheck.verifyLogPayloads();
-            boolean tablesIntact = systemCheck.verifyTables();
-            if (tablesIntact && systemCheck.verifyEpochRecords()) {
-                new IntentCheck(context).verifyIntents();
-                List<FsckReport.Segment> segments = new LogReplayCheck(context).replayLiveLog();
-                new ExtentCheck(context).verifySegments(segments);
-                new PackCheck(context).verifyPacks();
-                new MarkingCheck(context).verifyPendingMarks();
-                new RetentionCheck(context).verifyQueue();
-                context.inspector()
-                        .runQuery(version -> version.metadata()
-                                .scanQuarantine()
-                                .filter(row -> !row.permanent())
-                                .toList())
-                        .forEach(findings::addQuarantinedObject);
-                var listingCheck = new ListingCheck(context);
-                listingCheck.verifyMarks();
-                if (findsLeaks) {
-                    listingCheck.findLeaks();
-                }
-                return segments;
-            }
+            var inspector = new ContainerInspector(store, environment, cache);
+            var context = new CheckContext(inspector, chunks, options, requiredKeys, findings, environment);
+            complete = new ContainerCheck(context, findsLeaks, onSegments).runPhases();
         } catch (CorruptObjectException exception) {
             findings.addDamage(exception);
-        } finally {
-            findings.addToTotal(Findings.Total.FINISHED_CONTAINERS, 1);
         }
-        findings.addToTotal(Findings.Total.INCOMPLETE_CONTAINERS, 1);
-        return List.of();
+        findings.addToTotal(Total.FINISHED_CONTAINERS, 1);
+        findings.addToTotal(Total.INCOMPLETE_CONTAINERS, complete ? 0 : 1);
+        findings.saveCheckpoint(Position.atStartOf(Phase.FINISHED));
     }
 }

@@ -14,7 +14,7 @@ import java.util.List;
  * @param lostRanges the retained ranges that a repair has recorded as lost; they are no problems
  * @param quarantine the objects that a repair has quarantined and that can be released; they are no problems
  * @param problems up to {@link #MAX_PROBLEMS_PER_TYPE} of each type; the counts are exact
- * @param segments the segments that are not deleted, by container and id
+ * @param segments the segments that are not deleted, by container and id; empty in the report of {@link Fsck#resume}
  */
 public record FsckReport(
         long missingObjects,
@@ -36,6 +36,7 @@ public record FsckReport(
         List<LostRange> lostRanges,
         List<QuarantinedObject> quarantine,
         List<Problem> problems,
+        long segmentCount,
         List<Segment> segments) {
     public static final int MAX_PROBLEMS_PER_TYPE = 200;
 

@@ -1,5 +1,8 @@
 package io.epochstore.core.tools.fsck;
 
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -10,7 +13,7 @@ import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.GarbageRow;
 import io.epochstore.core.maintenance.audit.KeyClassifier;
 import io.epochstore.core.maintenance.audit.KeyStatus;
-import io.epochstore.core.tools.fsck.Findings.Total;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.objectstore.ListPage;
 import java.util.ArrayList;
@@ -29,12 +32,13 @@ import java.util.stream.LongStream;
  */
 final class ListingCheck {
     /** Each batch of suspects costs one recovery and one scan of the garbage table. */
-    private static final int MAX_SUSPECTS = 50_000;
+    private static final int MAX_UNCONFIRMED_PAGES = 50;
 
     private final CheckContext context;
     private final ContainerInspector inspector;
     private final ContainerStore store;
     private final List<String> suspects = new ArrayList<>();
+    private int unconfirmedPageCount;
 
     ListingCheck(CheckContext context) {
         this.context = context;
@@ -56,14 +60,16 @@ final class ListingCheck {
         });
     }
 
-    void findLeaks() {
-        if (context.options().firstEpoch() == Format.FIRST_EPOCH) {
-            checkPrefix(ChunkKey.formatContainerPrefix(store.containerId()));
-        } else {
-            LongStream.rangeClosed(
-                            context.options().firstEpoch(),
-                            inspector.getVersion().journal().epoch())
-                    .forEach(epoch -> checkPrefix(ChunkKey.formatEpochPrefix(store.containerId(), epoch)));
+    void findLeaks(Position start) {
+        long firstEpoch = context.options().firstEpoch();
+        // A check of all epochs is a single listing, which also finds the keys outside every epoch.
+        boolean allEpochs = firstEpoch == Format.FIRST_EPOCH;
+        long lastEpoch = allEpochs ? firstEpoch : inspector.getVersion().journal().epoch();
+        for (long epoch = Math.max(firstEpoch, start.epoch()); epoch <= lastEpoch; epoch++) {
+            String prefix = allEpochs
+                    ? ChunkKey.formatContainerPrefix(store.containerId())
+                    : ChunkKey.formatEpochPrefix(store.containerId(), epoch);
+            checkPrefix(prefix, epoch, epoch == start.epoch() ? start.listCursor() : null);
         }
         confirmSuspects();
     }
@@ -78,24 +84,34 @@ final class ListingCheck {
         });
     }
 
-    private void checkPrefix(String prefix) {
-        String cursor = null;
-        do {
-            ListPage page = store.objects().list(prefix, cursor);
-            page.objects().forEach(this::countObject);
-            classifyKeys(page.objects().stream().map(ListPage.Entry::key).toList())
-                    .forEach((key, status) -> {
-                        if (status == KeyStatus.UNKNOWN) {
-                            context.findings().addProblem(Problem.Type.UNKNOWN, key, "the key is not in the layout");
-                        } else if (isUnaccounted(status)) {
-                            suspects.add(key);
-                        }
-                    });
-            if (suspects.size() >= MAX_SUSPECTS) {
+    private void checkPrefix(String prefix, long epoch, @Nullable String firstCursor) {
+        CompletableFuture<ListPage> nextPage = startListing(prefix, firstCursor);
+        while (nextPage != null) {
+            ListPage page = context.environment().scheduler().await(nextPage);
+            String cursor = page.nextCursor();
+            nextPage = cursor == null ? null : startListing(prefix, cursor);
+            checkPage(page);
+            if (suspects.isEmpty() || ++unconfirmedPageCount == MAX_UNCONFIRMED_PAGES) {
                 confirmSuspects();
+                unconfirmedPageCount = 0;
+                context.findings().saveCheckpoint(Position.atPage(cursor == null ? epoch + 1 : epoch, cursor));
             }
-            cursor = page.nextCursor();
-        } while (cursor != null);
+        }
+    }
+
+    private CompletableFuture<ListPage> startListing(String prefix, @Nullable String cursor) {
+        return context.environment().scheduler().fork("fsck-list", () -> store.objects().list(prefix, cursor));
+    }
+
+    private void checkPage(ListPage page) {
+        page.objects().forEach(this::countObject);
+        classifyKeys(page.objects().stream().map(ListPage.Entry::key).toList()).forEach((key, status) -> {
+            if (status == KeyStatus.UNKNOWN) {
+                context.findings().addProblem(Problem.Type.UNKNOWN, key, "the key is not in the layout");
+            } else if (isUnaccounted(status)) {
+                suspects.add(key);
+            }
+        });
     }
 
     private void confirmSuspects() {

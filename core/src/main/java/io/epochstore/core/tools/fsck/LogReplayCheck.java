@@ -14,13 +14,13 @@ import java.util.TreeMap;
 
 /** Checks that the live log continues each segment exactly where the tables end it. */
 final class LogReplayCheck {
-    private final CheckContext context;
+    private final Findings findings;
     private final ContainerInspector inspector;
     private final Map<Long, Segment> segments = new TreeMap<>();
 
-    LogReplayCheck(CheckContext context) {
-        this.context = context;
-        this.inspector = context.inspector();
+    LogReplayCheck(ContainerInspector inspector, Findings findings) {
+        this.findings = findings;
+        this.inspector = inspector;
     }
 
     /** Returns the segments that exist at the end of the live log. */
@@ -46,8 +46,7 @@ final class LogReplayCheck {
             if (operation instanceof LogOperation.CreateSegment create) {
                 putSegment(segmentId, create.name(), 0, 0);
             } else {
-                context.findings()
-                        .addProblem(
+                findings.addProblem(
                                 Problem.Type.CORRUPT,
                                 key.format(),
                                 "it changes segment " + segmentId + ", which does not exist");
@@ -57,7 +56,7 @@ final class LogReplayCheck {
         switch (operation) {
             case LogOperation.AppendData append -> {
                 if (append.offset() != segment.length()) {
-                    context.findings().addGap(segmentId, key + " appends", segment.length(), append.offset());
+                    findings.addGap(segmentId, key + " appends", segment.length(), append.offset());
                 }
                 putSegment(segmentId, segment.name(), segment.startOffset(), append.getEndOffset());
             }
@@ -65,8 +64,7 @@ final class LogReplayCheck {
                 putSegment(segmentId, segment.name(), truncate.startOffset(), segment.length());
             case LogOperation.DeleteSegment _ -> segments.remove(segmentId);
             case LogOperation.CreateSegment _ ->
-                context.findings()
-                        .addProblem(
+                findings.addProblem(
                                 Problem.Type.CORRUPT,
                                 key.format(),
                                 "it creates segment " + segmentId + ", which exists");

@@ -1,0 +1,54 @@
+package io.epochstore.core.tools.fsck;
+
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Phase;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Runs the phases of one container's check, from the position of its latest checkpoint on. */
+record ContainerCheck(CheckContext context, boolean findsLeaks, Consumer<List<FsckReport.Segment>> onSegments) {
+    /** Returns false if damaged metadata ended the check early. Blocks. */
+    boolean runPhases() {
+        Findings findings = context.findings();
+        if (findings.getPosition().phase() == Phase.METADATA) {
+            var systemCheck = new SystemChunkCheck(context);
+            systemCheck.verifyLogPayloads();
+            if (!systemCheck.verifyTables() || !systemCheck.verifyEpochRecords()) {
+                return false;
+            }
+            verifyExtents(verifyRows());
+        } else if (findings.getPosition().phase() == Phase.EXTENTS) {
+            // The checkpoint already has the findings of a replay.
+            verifyExtents(new LogReplayCheck(context.inspector(), findings.createEmptyCopy()).replayLiveLog());
+        }
+        if (findsLeaks) {
+            new ListingCheck(context).findLeaks(findings.getPosition());
+        }
+        return true;
+    }
+
+    /** Returns the segments that exist at the end of the live log. */
+    private List<FsckReport.Segment> verifyRows() {
+        Findings findings = context.findings();
+        new IntentCheck(context).verifyIntents();
+        List<FsckReport.Segment> segments = new LogReplayCheck(context.inspector(), findings).replayLiveLog();
+        new PackCheck(context).verifyPacks();
+        new ScheduleCheck(context).verifySegments();
+        context.inspector()
+                .runQuery(version -> version.metadata().scanQuarantine().filter(row -> !row.permanent()).toList())
+                .forEach(findings::addQuarantinedObject);
+        new ListingCheck(context).verifyMarks();
+
+        findings.addToTotal(Total.SEGMENTS, segments.size());
+        segments.forEach(segment -> findings.addToTotal(Total.RETAINED_BYTES, segment.length() - segment.startOffset()));
+        findings.saveCheckpoint(Position.atStartOf(Phase.EXTENTS));
+        onSegments.accept(segments);
+        return segments;
+    }
+
+    private void verifyExtents(List<FsckReport.Segment> segments) {
+        new ExtentCheck(context).verifySegments(segments, context.findings().getPosition());
+        context.findings().saveCheckpoint(Position.atStartOf(Phase.LISTING));
+    }
+}
