@@ -2,75 +2,88 @@ package io.epochstore.core.longrun;
 
 import com.google.common.collect.Range;
 import io.epochstore.core.api.TakeoverHint;
+import java.util.List;
 import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 
 /**
- * The load of one container of the fleet at its real byte rate.
+ * The load of one container of the fleet.
  *
  * <p>The container has every {@code rankStride}-th segment by Zipf rank from {@code firstRank} on, each at its rate divided by
- * {@code rateDivisor}. With {@code moveSeconds}, it moves at that interval.
+ * {@code rateDivisor}. The option {@code byteDivisor} divides both the rates and the sizes of chunks. With {@code moveSeconds},
+ * the container moves at that interval.
  */
 final class FleetContainerLoad {
     private static final int FLEET_SEGMENT_COUNT = 40_000;
-    private static final int FLEET_CONTAINER_COUNT = 256;
-    private static final double FLEET_NODE_COUNT = 60;
-    private static final long HOUR_MILLIS = 3_600_000;
+    private static final double FLEET_CONTAINER_COUNT = 256;
+    private static final double FLEET_BYTES_PER_SECOND = 1.5e9;
+    private static final double ZIPF_EXPONENT = 0.9;
 
-    private final Fixture fixture;
-    private final double[] bytesPerSecond;
-    private final long[] segmentIds;
-    private final LoadGenerator generator;
+    /** The sum of the weights of all ranks. */
+    private static final double ZIPF_SUM = 19.4239;
 
-    /** Opens the container and creates its segments. */
-    FleetContainerLoad(Fixture fixture) {
+    final List<Long> segmentIds;
+    final LoadGenerator generator;
+
+    private final LongRunFixture fixture;
+
+    /** Opens the writers of {@code segmentIds}, which exist in the open container. */
+    FleetContainerLoad(LongRunFixture fixture, List<Long> segmentIds) {
         this.fixture = fixture;
-        double rankStride = fixture.getOption("rankStride", FLEET_CONTAINER_COUNT);
-        double rateDivisor = fixture.getOption("rateDivisor", 1);
-        bytesPerSecond = DoubleStream.iterate(
-                        fixture.getOption("firstRank", 128),
-                        rank -> rank <= FLEET_SEGMENT_COUNT,
-                        rank -> rank + rankStride)
-                .map(rank -> Fixture.computeFleetRate(rank) / rateDivisor)
-                .toArray();
-        fixture.shareBlockCache(FLEET_CONTAINER_COUNT / FLEET_NODE_COUNT);
-        fixture.openContainer(TakeoverHint.NONE);
-        var creations = IntStream.range(0, bytesPerSecond.length)
-                .mapToObj(index -> fixture.container.createSegment("fleet/truck-" + index, Fixture.TWO_YEARS, 0))
-                .toList();
-        segmentIds = creations.stream()
-                .mapToLong(creation -> fixture.await(creation).segmentId())
-                .toArray();
-        generator = new LoadGenerator(fixture, segmentIds, bytesPerSecond);
+        this.segmentIds = segmentIds;
+        generator = new LoadGenerator(fixture, segmentIds, computeRates(fixture));
     }
 
-    /** Appends for {@code warmupHours}, resets the store's counters, appends for {@code hours}, and returns those times in milliseconds. */
+    /** Opens the container and creates its segments. */
+    static FleetContainerLoad create(LongRunFixture fixture) {
+        openContainer(fixture);
+        int segmentCount = computeRates(fixture).length;
+        return new FleetContainerLoad(
+                fixture, fixture.createSegments(segmentCount, FleetContainerLoad::formatName, LongRunFixture.TWO_YEARS));
+    }
+
+    static void openContainer(LongRunFixture fixture) {
+        fixture.findOption("byteDivisor").ifPresent(divisor -> fixture.scaleChunks(divisor.intValue()));
+        fixture.shareBlockCache();
+        fixture.openContainer(TakeoverHint.NONE);
+    }
+
+    static String formatName(int segmentIndex) {
+        return "fleet/truck-" + segmentIndex;
+    }
+
+    /** Returns the bytes per second of each segment. */
+    static double[] computeRates(LongRunFixture fixture) {
+        double firstRank = fixture.findOption("firstRank").orElse(FLEET_CONTAINER_COUNT / 2);
+        double rankStride = fixture.findOption("rankStride").orElse(FLEET_CONTAINER_COUNT);
+        double divisor = fixture.findOption("rateDivisor").orElse(1.0) * fixture.findOption("byteDivisor").orElse(1.0);
+        return DoubleStream.iterate(firstRank, rank -> rank <= FLEET_SEGMENT_COUNT, rank -> rank + rankStride)
+                .map(rank -> FLEET_BYTES_PER_SECOND / ZIPF_SUM * Math.pow(rank, -ZIPF_EXPONENT) / divisor)
+                .toArray();
+    }
+
+    /** Appends for {@code warmupHours}, resets all counters, appends for {@code hours}, and returns those times in milliseconds. */
     Range<Long> runMeasuredWindow() {
-        runLoad(fixture.getOption("warmupHours", 0.1));
+        runLoad(fixture.getOption("warmupHours"));
         long startMillis = fixture.getTimeMillis();
-        fixture.store.counters.clear();
-        runLoad(fixture.getOption("hours", 0.5));
+        fixture.store.resetCounters();
+        generator.latencyMillis.reset();
+        runLoad(fixture.getOption("hours"));
         long endMillis = fixture.getTimeMillis();
         System.out.printf(
                 "%d segments, %.3f MB/s; %s%n",
-                segmentIds.length, streamRates().sum() / 1e6, generator.formatLatency());
-        fixture.store.printDailyCounters((endMillis - startMillis) / 1000.0);
+                segmentIds.size(), DoubleStream.of(computeRates(fixture)).sum() / 1e6, generator.formatLatency());
+        fixture.store.printDailyTraffic(endMillis - startMillis);
         return Range.openClosed(startMillis, endMillis);
     }
 
     void runLoad(double hours) {
-        long moveMillis = (long) (fixture.getOption("moveSeconds", Double.POSITIVE_INFINITY) * 1000);
-        long endMillis = fixture.getTimeMillis() + (long) (hours * HOUR_MILLIS);
+        long moveMillis = (long) (fixture.findOption("moveSeconds").orElse(Double.POSITIVE_INFINITY) * 1000);
+        long endMillis = fixture.getTimeMillis() + (long) (hours * LongRunFixture.HOUR_MILLIS);
         while (fixture.getTimeMillis() < endMillis) {
             generator.runLoad(Math.min(endMillis - fixture.getTimeMillis(), moveMillis));
             if (fixture.getTimeMillis() < endMillis) {
                 fixture.moveContainer();
             }
         }
-    }
-
-    /** Returns the bytes per second of each segment. */
-    DoubleStream streamRates() {
-        return DoubleStream.of(bytesPerSecond);
     }
 }

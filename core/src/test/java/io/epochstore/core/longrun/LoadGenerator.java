@@ -5,120 +5,124 @@ import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.Checksums;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
-/** Poisson appends of zero bytes, with the append sizes of workloads/fleet.json and 4.5 writers for each segment. */
+/**
+ * Poisson appends of zero bytes by 4.5 writers for each segment, sent every {@code tickMillis}. Their sizes are those of
+ * {@code workloads/fleet.json}, or {@code appendBytes}.
+ */
 final class LoadGenerator {
-    private static final int[] FLEET_SIZES = {256, 256, 256, 2048, 2048, 2048, 8192, 8192, 8192, 49152};
-    private static final ByteBuf PAYLOAD = Unpooled.directBuffer(49152).writeZero(49152);
+    private static final List<Integer> FLEET_SIZES = List.of(256, 256, 256, 2048, 2048, 2048, 8192, 8192, 8192, 49152);
+    private static final ByteBuf PAYLOAD = Unpooled.directBuffer().writeZero(Collections.max(FLEET_SIZES));
 
-    static final class Writer {
-        WriterKey key;
-        long generation, sequence, acknowledgedSequence;
+    private static final class Writer {
+        final WriterKey key;
+        long generation;
+        long sequence;
+        long acknowledgedSequence;
+
+        Writer(WriterKey key) {
+            this.key = key;
+        }
     }
 
     final Histogram latencyMillis = new Histogram(3);
-    long maxLogAgeMillis, appendedBytes;
-    long tickMillis = 35;
-    private final Fixture fixture;
-    private final double[] cumulativeRates;
-    private final Writer[][] writers;
-    private final int[] sizes, checksums;
-    private final SplittableRandom random = new SplittableRandom(7);
-    private int pendingCount;
-    private Throwable failure;
 
-    LoadGenerator(Fixture fixture, long[] segmentIds, double[] rates) {
+    private final LongRunFixture fixture;
+    private final long tickMillis;
+    private final double[] cumulativeRates;
+    private final List<List<Writer>> writersBySegment = new ArrayList<>();
+    private final List<Integer> sizes;
+    private final int[] checksums;
+    private final SplittableRandom random = new SplittableRandom(7);
+
+    /** Opens the writers. {@code bytesPerSecond} has the rate of each of {@code segmentIds}. */
+    LoadGenerator(LongRunFixture fixture, List<Long> segmentIds, double[] bytesPerSecond) {
         this.fixture = fixture;
-        int fixedSize = (int) fixture.getOption("appendBytes", 0);
-        sizes = fixedSize > 0 ? new int[] {fixedSize} : FLEET_SIZES;
-        checksums = Arrays.stream(sizes)
-                .map(size -> Checksums.computeCrc32c(new byte[size], 0, size))
-                .toArray();
-        cumulativeRates = rates.clone();
-        for (int index = 1; index < rates.length; index++) cumulativeRates[index] += cumulativeRates[index - 1];
-        writers = new Writer[rates.length][];
-        List<Writer> all = new ArrayList<>();
-        for (int index = 0; index < rates.length; index++) {
-            writers[index] = new Writer[4 + index % 2];
-            for (int number = 0; number < writers[index].length; number++) {
-                writers[index][number] = new Writer();
-                all.add(writers[index][number]);
-                all.getLast().key = new WriterKey(segmentIds[index], new UUID(random.nextLong(), random.nextLong()));
-            }
+        tickMillis = fixture.findOption("tickMillis").orElse(35.0).longValue();
+        sizes = fixture.findOption("appendBytes").map(size -> List.of(size.intValue())).orElse(FLEET_SIZES);
+        checksums = sizes.stream().mapToInt(size -> Checksums.computeCrc32c(new byte[size], 0, size)).toArray();
+        cumulativeRates = bytesPerSecond.clone();
+        for (int index = 1; index < cumulativeRates.length; index++) {
+ cumulativeRates[index] += cumulativeRates[index - 1];
+}
+        for (long segmentId : segmentIds) {
+            writersBySegment.add(Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()))
+                    .limit(4L + writersBySegment.size() % 2)
+                    .map(writerId -> new Writer(new WriterKey(segmentId, writerId)))
+                    .toList());
         }
-        var opened = fixture.await(fixture.container.openWriters(
-                all.stream().map(writer -> writer.key).toList()));
-        for (int index = 0; index < all.size(); index++)
-            all.get(index).generation = opened.get(index).getOrThrow().generation();
+        List<Writer> writers = writersBySegment.stream().flatMap(List::stream).toList();
+        var opened = fixture.await(fixture.getContainer().openWriters(writers.stream().map(writer -> writer.key).toList()));
+        for (int index = 0; index < writers.size(); index++) {
+            writers.get(index).generation = opened.get(index).getOrThrow().generation();
+        }
     }
 
-    /** Appends for {@code durationMillis}, and then waits for all acknowledgements. */
+    /** Appends for {@code durationMillis}, and then waits for all acknowledgements. Throws if an append fails. */
     void runLoad(long durationMillis) {
-        double totalRate = cumulativeRates[cumulativeRates.length - 1];
-        double meanGapMillis = 1000 * Arrays.stream(sizes).average().orElseThrow() / totalRate;
+        double meanSize = sizes.stream().mapToInt(size -> size).average().orElseThrow();
+        double meanGapMillis = 1000 * meanSize / getTotalRate();
         long endMillis = fixture.getTimeMillis() + durationMillis;
-        double dueMillis = 0;
-        while (fixture.getTimeMillis() < endMillis && failure == null) {
+        Queue<CompletableFuture<Void>> pendingBatches = new ArrayDeque<>();
+        double nextAppendMillis = 0;
+        while (fixture.getTimeMillis() < endMillis) {
             fixture.sleepMillis(tickMillis);
-            List<Append> appends = new ArrayList<>();
             List<Writer> senders = new ArrayList<>();
-            for (dueMillis -= tickMillis; dueMillis < 0; dueMillis += random.nextExponential() * meanGapMillis) {
-                int index = Arrays.binarySearch(cumulativeRates, random.nextDouble(totalRate));
-                Writer[] candidates = writers[index < 0 ? -index - 1 : index];
-                Writer writer = candidates[random.nextInt(candidates.length)];
-                int sizeIndex = random.nextInt(sizes.length);
-                senders.add(writer);
-                appends.add(new Append(
-                        writer.key,
-                        writer.generation,
-                        ++writer.sequence,
-                        writer.acknowledgedSequence,
-                        Append.ANY_OFFSET,
-                        checksums[sizeIndex],
-                        PAYLOAD,
-                        0,
-                        sizes[sizeIndex]));
-                appendedBytes += sizes[sizeIndex];
+            for (nextAppendMillis -= tickMillis; nextAppendMillis < 0; nextAppendMillis += random.nextExponential() * meanGapMillis) {
+                senders.add(drawWriter());
             }
-            if (appends.isEmpty()) continue;
-            long sendMillis = fixture.getTimeMillis();
-            pendingCount++;
-            var _ = fixture.container
-                    .append(appends, () -> {})
-                    .thenAccept(outcomes -> {
-                        for (int index = 0; index < appends.size(); index++) {
-                            outcomes.get(index).getOrThrow();
-                            senders.get(index).acknowledgedSequence =
-                                    appends.get(index).sequence();
-                        }
-                        latencyMillis.recordValue(fixture.getTimeMillis() - sendMillis);
-                    })
-                    .whenComplete((_, thrown) -> {
-                        pendingCount--;
-                        if (thrown != null && failure == null) failure = thrown;
-                    });
-            if (random.nextInt(16) == 0) {
-                maxLogAgeMillis = Math.max(
-                        maxLogAgeMillis, fixture.container.getStatus().backlog().liveLogAgeMillis());
+            if (!senders.isEmpty()) {
+                pendingBatches.add(sendBatch(senders));
+            }
+            while (!pendingBatches.isEmpty() && pendingBatches.element().isDone()) {
+                fixture.await(pendingBatches.remove());
             }
         }
-        while (pendingCount > 0) fixture.sleepMillis(10);
-        if (failure != null) throw new IllegalStateException("an append failed", failure);
+        pendingBatches.forEach(fixture::await);
     }
 
     String formatLatency() {
-        return "append ms p50 %d p99 %d p99.9 %d max %d; oldest live log %d ms"
-                .formatted(
-                        latencyMillis.getValueAtPercentile(50),
-                        latencyMillis.getValueAtPercentile(99),
-                        latencyMillis.getValueAtPercentile(99.9),
-                        latencyMillis.getMaxValue(),
-                        maxLogAgeMillis);
+        return "append latency p50 %d, p99 %d, maximum %d ms"
+                .formatted(latencyMillis.getValueAtPercentile(50), latencyMillis.getValueAtPercentile(99), latencyMillis.getMaxValue());
+    }
+
+    private double getTotalRate() {
+        return cumulativeRates[cumulativeRates.length - 1];
+    }
+
+    private Writer drawWriter() {
+        int index = Arrays.binarySearch(cumulativeRates, random.nextDouble(getTotalRate()));
+        List<Writer> writers = writersBySegment.get(index < 0 ? -index - 1 : index);
+        return writers.get(random.nextInt(writers.size()));
+    }
+
+    private CompletableFuture<Void> sendBatch(List<Writer> senders) {
+        List<Append> appends = senders.stream().map(this::createAppend).toList();
+        long sendMillis = fixture.getTimeMillis();
+        return fixture.getContainer().append(appends, () -> {}).thenAccept(outcomes -> {
+            for (int index = 0; index < appends.size(); index++) {
+                outcomes.get(index).getOrThrow();
+                senders.get(index).acknowledgedSequence = appends.get(index).sequence();
+            }
+            latencyMillis.recordValue(fixture.getTimeMillis() - sendMillis);
+        });
+    }
+
+    private Append createAppend(Writer writer) {
+        int sizeIndex = random.nextInt(sizes.size());
+        return new Append(
+                writer.key, writer.generation, ++writer.sequence, writer.acknowledgedSequence, Append.ANY_OFFSET,
+                checksums[sizeIndex], PAYLOAD, 0, sizes.get(sizeIndex));
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.longrun;
 
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
@@ -9,151 +10,126 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** A simulated store with the emulator's s3-standard latency and 1,000-key pages. It does not retain pages of zero bytes. */
+/** A simulated store with the emulator's {@code s3-standard} latency and page size. It counts its requests. */
 final class ModelStore implements ObjectStore {
-    private static final int PAGE_BYTES = 1024;
-    private static final byte[] ZERO_BYTES = new byte[1 << 16];
+    private static final int PAGE_SIZE = 1000;
+    private static final double BYTES_PER_SECOND = 90e6;
+    private static final String CONTAINER_PREFIX = ChunkKey.formatContainerPrefix(LongRunFixture.CONTAINER_ID);
+    private static final String SYNTHETIC_CURSOR_PREFIX = "#";
+    private static final List<String> KIND_INFIXES = List.of("/log/", "/table/", "/pack/", "/segment/", "/journal/", "/epoch/");
 
-    /** Exactly one of {@code dense} and {@code pages} is null. */
-    record StoredObject(int size, ByteBuffer dense, TreeMap<Integer, byte[]> pages, long timeMillis) {}
+    /** Totals of requests. {@code size} counts the keys of a LIST or DELETE, and otherwise bytes. */
+    record Traffic(long requestCount, long size) {
+        static final Traffic NONE = new Traffic(0, 0);
 
-    final TreeMap<String, StoredObject> objects = new TreeMap<>();
-    /** Request count, bytes and largest size, by "OPERATION kind". */
-    final TreeMap<String, long[]> counters = new TreeMap<>();
+        Traffic add(Traffic other) {
+            return new Traffic(requestCount + other.requestCount, size + other.size);
+        }
+    }
 
-    boolean hasLatency = true;
-    /** The number of keys without content that precede the stored keys in a listing of the whole container. */
-    long syntheticKeyCount;
+    private record StoredObject(SparseContent content, long timeMillis) {}
 
-    LongFunction<String> formatSyntheticKey;
     private final Environment environment;
     private final ByteBufAllocator allocator;
     private final Random random = new Random(1);
-    private final byte[] scratch = new byte[1 << 16];
+    private final NavigableMap<String, StoredObject> objects = new TreeMap<>();
+
+    /** By operation and kind of object, such as {@code GET table}. */
+    private final Map<String, Traffic> counters = new TreeMap<>();
+
+    private long syntheticKeyCount;
+    private LongFunction<String> formatSyntheticKey = Long::toString;
 
     ModelStore(Environment environment, ByteBufAllocator allocator) {
         this.environment = environment;
         this.allocator = allocator;
     }
 
-    static String parseKind(String key) {
-        for (String kind : List.of("/log/", "/table/", "/pack/", "/segment/", "/journal/", "/epoch/")) {
-            if (key.contains(kind)) return kind.substring(1, kind.length() - 1);
-        }
-        return "container";
+    /** Adds keys without content, which precede the stored ones in a listing of the whole container. */
+    void setSyntheticKeys(long keyCount, LongFunction<String> formatKey) {
+        syntheticKeyCount = keyCount;
+        formatSyntheticKey = formatKey;
     }
 
-    long[] getCounter(String name) {
-        return counters.computeIfAbsent(name, _ -> new long[3]);
+    /** Returns the stored keys. Removing one deletes its object without a request. */
+    Set<String> getKeys() {
+        return objects.keySet();
     }
 
-    private void countRequest(String operation, String key, long bytes) {
-        long[] counter = getCounter(operation + " " + parseKind(key));
-        counter[0]++;
-        counter[1] += bytes;
-        counter[2] = Math.max(counter[2], bytes);
+    /** Returns the sum of the counters whose names start with {@code prefix}. */
+    Traffic getTraffic(String prefix) {
+        return counters.entrySet().stream()
+                .filter(counter -> counter.getKey().startsWith(prefix))
+                .map(Map.Entry::getValue)
+                .reduce(Traffic.NONE, Traffic::add);
     }
 
-    private void delayRequest(double medianMillis, double sigma, long bytes) {
-        if (hasLatency) {
-            double nanos = medianMillis * 1e6 * Math.exp(sigma * random.nextGaussian()) + bytes * 1e9 / 90e6;
-            environment.scheduler().sleep(Duration.ofNanos((long) nanos));
-        }
+    void resetCounters() {
+        counters.clear();
+    }
+
+    /** Prints the counters, scaled from {@code durationMillis} to one day. */
+    void printDailyTraffic(long durationMillis) {
+        double factor = (double) LongRunFixture.DAY_MILLIS / durationMillis;
+        counters.forEach((name, traffic) -> System.out.printf(
+                "  %-18s %,11.0f requests and %,17.0f bytes or keys a day%n",
+                name, traffic.requestCount() * factor, traffic.size() * factor));
     }
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        int size = content.readableBytes();
-        ByteBuffer dense = null;
-        TreeMap<Integer, byte[]> pages = null;
-        if (key.contains("/table/") || key.contains("/journal/")) {
-            dense = ByteBuffer.wrap(ByteBufUtil.getBytes(content));
-        } else {
-            pages = new TreeMap<>();
-            for (int offset = 0; offset < size; offset += scratch.length) {
-                int length = Math.min(scratch.length, size - offset);
-                content.getBytes(content.readerIndex() + offset, scratch, 0, length);
-                for (int index = 0; index < length; ) {
-                    int mismatch = Arrays.mismatch(scratch, index, length, ZERO_BYTES, index, length);
-                    if (mismatch < 0) break;
-                    int start = index + mismatch;
-                    index = Math.min(length, start + PAGE_BYTES);
-                    pages.put(offset + start, Arrays.copyOfRange(scratch, start, index));
-                }
-            }
-        }
-        countRequest("PUT", key, size);
-        double log = Math.log(Math.clamp(size, 4096, 4 << 20)) / Math.log(2);
-        delayRequest(log <= 17 ? 28 + (log - 12) * 3.4 : 45 + (log - 17) * 10, 0.37, size);
-        var object = new StoredObject(size, dense, pages, environment.clock().currentTimeMillis());
+        int sizeBytes = content.readableBytes();
+        var copy = new SparseContent(content, /* dense= */ key.contains("/table/") || key.contains("/journal/"));
+        countRequest("PUT", key, sizeBytes);
+        double sizeLog2 = Math.log(Math.clamp(sizeBytes, 4096, 4 << 20)) / Math.log(2);
+        delayRequest(sizeLog2 <= 17 ? 28 + (sizeLog2 - 12) * 3.4 : 45 + (sizeLog2 - 17) * 10, 0.37, sizeBytes);
+        var object = new StoredObject(copy, environment.clock().currentTimeMillis());
         return objects.putIfAbsent(key, object) == null ? CreateResult.CREATED : CreateResult.ALREADY_EXISTS;
     }
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        StoredObject object = objects.get(key);
-        int start = object == null ? 0 : (int) range.getStartOffset(object.size);
-        int end = object == null ? 0 : (int) range.getEndOffset(object.size);
-        countRequest("GET", key, end - start);
-        delayRequest(26, 0.5, end - start);
-        if (object == null) return Optional.empty();
-        ByteBuf bytes;
-        if (object.dense != null) {
-            bytes = Unpooled.wrappedBuffer(object.dense.slice(start, end - start));
-        } else {
-            bytes = allocator.buffer(end - start);
-            while (bytes.writerIndex() < end - start) {
-                bytes.writeBytes(ZERO_BYTES, 0, Math.min(ZERO_BYTES.length, end - start - bytes.writerIndex()));
-            }
-            object.pages.subMap(start - PAGE_BYTES, end).forEach((offset, page) -> {
-                int from = Math.max(start, offset);
-                int to = Math.min(end, offset + page.length);
-                if (from < to) bytes.setBytes(from - start, page, from - offset, to - from);
-            });
-        }
-        return Optional.of(new ObjectContent(bytes, object.size, object.timeMillis));
+        Optional<StoredObject> object = Optional.ofNullable(objects.get(key));
+        int sizeBytes = object.map(found -> found.content().getSizeBytes()).orElse(0);
+        int startOffset = (int) range.getStartOffset(sizeBytes);
+        int endOffset = (int) range.getEndOffset(sizeBytes);
+        countRequest("GET", key, endOffset - startOffset);
+        delayRequest(26, 0.5, endOffset - startOffset);
+        return object.map(found -> new ObjectContent(
+                found.content().readRange(startOffset, endOffset, allocator), sizeBytes, found.timeMillis()));
     }
 
     @Override
     public DeleteResult delete(List<String> keys) {
-        countRequest("DELETE", "", keys.size());
+        countRequest("DELETE", CONTAINER_PREFIX, keys.size());
         delayRequest(28 + 0.3 * keys.size(), 0.37, 0);
         keys.forEach(objects::remove);
         return new DeleteResult(keys, List.of());
     }
 
     @Override
-    public ListPage list(String prefix, String cursor) {
-        List<ListPage.Entry> entries = new ArrayList<>();
-        if (syntheticKeyCount > 0 && prefix.equals("c0/") && (cursor == null || cursor.startsWith("#"))) {
-            long index = cursor == null ? 0 : Long.parseLong(cursor.substring(1));
-            while (entries.size() < 1000 && index < syntheticKeyCount)
-                entries.add(new ListPage.Entry(formatSyntheticKey.apply(index++), 1));
-            countRequest("LIST", prefix, entries.size());
-            delayRequest(300 + 0.2 * entries.size(), 0.25, 0);
-            return new ListPage(entries, index < syntheticKeyCount ? "#" + index : prefix);
-        }
-        for (var entry : objects.tailMap(cursor == null ? prefix : cursor, cursor == null)
-                .entrySet()) {
-            if (entries.size() == 1000 || !entry.getKey().startsWith(prefix)) break;
-            entries.add(new ListPage.Entry(entry.getKey(), entry.getValue().size));
-        }
-        countRequest("LIST", prefix, entries.size());
-        delayRequest(300 + 0.2 * entries.size(), 0.25, 0);
-        return new ListPage(entries, entries.size() == 1000 ? entries.getLast().key() : null);
+    public ListPage list(String prefix, @Nullable String cursor) {
+        boolean synthetic = syntheticKeyCount > 0
+                && prefix.equals(CONTAINER_PREFIX)
+                && (cursor == null || cursor.startsWith(SYNTHETIC_CURSOR_PREFIX));
+        ListPage page = synthetic ? listSyntheticKeys(cursor) : listStoredKeys(prefix, cursor);
+        countRequest("LIST", prefix, page.objects().size());
+        delayRequest(300 + 0.2 * page.objects().size(), 0.25, 0);
+        return page;
     }
 
     @Override
@@ -161,14 +137,34 @@ final class ModelStore implements ObjectStore {
         return OptionalLong.of(environment.clock().currentTimeMillis());
     }
 
-    /** Prints the counters, scaled from {@code seconds} to one day. */
-    void printDailyCounters(double seconds) {
-        counters.forEach((name, counter) -> {
-            double dailyCount = counter[0] * 86400 / seconds;
-            double price = name.startsWith("GET") ? 4e-7 : name.startsWith("DELETE") ? 0 : 5e-6;
-            System.out.printf(
-                    "  %-18s %,11.0f requests/day %,12.1f MB/day $%.4f/day, largest %,d%n",
-                    name, dailyCount, counter[1] * 86400 / seconds / 1e6, dailyCount * price, counter[2]);
-        });
+    private ListPage listSyntheticKeys(@Nullable String cursor) {
+        long startIndex = cursor == null ? 0 : Long.parseLong(cursor.substring(SYNTHETIC_CURSOR_PREFIX.length()));
+        long endIndex = Math.min(syntheticKeyCount, startIndex + PAGE_SIZE);
+        return new ListPage(
+                LongStream.range(startIndex, endIndex)
+                        .mapToObj(index -> new ListPage.Entry(formatSyntheticKey.apply(index), 1))
+                        .toList(),
+                endIndex < syntheticKeyCount ? SYNTHETIC_CURSOR_PREFIX + endIndex : CONTAINER_PREFIX);
+    }
+
+    private ListPage listStoredKeys(String prefix, @Nullable String cursor) {
+        List<ListPage.Entry> entries = new ArrayList<>();
+        for (var entry : objects.tailMap(cursor == null ? prefix : cursor, false).entrySet()) {
+            if (entries.size() == PAGE_SIZE || !entry.getKey().startsWith(prefix)) {
+                break;
+            }
+            entries.add(new ListPage.Entry(entry.getKey(), entry.getValue().content().getSizeBytes()));
+        }
+        return new ListPage(entries, entries.size() == PAGE_SIZE ? entries.getLast().key() : null);
+    }
+
+    private void countRequest(String operation, String key, long size) {
+        String infix = KIND_INFIXES.stream().filter(key::contains).findFirst().orElse("/container/");
+        counters.merge(operation + " " + infix.substring(1, infix.length() - 1), new Traffic(1, size), Traffic::add);
+    }
+
+    private void delayRequest(double medianMillis, double sigma, long sizeBytes) {
+        double nanos = medianMillis * 1e6 * Math.exp(sigma * random.nextGaussian()) + sizeBytes * 1e9 / BYTES_PER_SECOND;
+        environment.scheduler().sleep(Duration.ofNanos((long) nanos));
     }
 }

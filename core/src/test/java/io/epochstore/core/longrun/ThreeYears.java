@@ -1,0 +1,148 @@
+package io.epochstore.core.longrun;
+
+import com.google.common.collect.Lists;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.layout.ChunkKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/**
+ * Three years of one container of the fleet under two-year retention, both divided by {@code scale}. Background work keeps its
+ * real periods and rates, so the stored objects and the tables are smaller by that factor. It prints a CSV series.
+ *
+ * <p>The application starts new segments every real day, and deletes them once they have expired. The container changes its
+ * owner twice for each sample: by a handoff, and by a failover without a hint.
+ */
+final class ThreeYears {
+    private static final int SAMPLES_PER_YEAR = 24;
+    private static final int SAMPLE_COUNT = 3 * SAMPLES_PER_YEAR;
+
+    /** Backlogs vary within seconds, so each sample averages this many readings. */
+    private static final int READINGS_PER_SAMPLE = 16;
+
+    private static final String CSV_HEADER =
+            "year,tableBytes,objects,permanentObjects,garbageChunks,writesPerDay,getsPerDay,takeoverMillis,takeoverRequests";
+
+    /**
+     * The state at the end of an interval, and the means over it.
+     *
+     * @param writesPerDay PUTs and LISTs, without those of the log, whose rate the load generator sets
+     */
+    private record Sample(
+            long tableBytes, long objects, long permanentObjects, long garbageChunks, long writesPerDay, long getsPerDay,
+            long takeoverMillis, long takeoverRequests) {
+        String formatCsv(double year) {
+            return String.format(
+                    Locale.ROOT, "%.3f,%d,%d,%d,%d,%d,%d,%d,%d", year, tableBytes, objects, permanentObjects, garbageChunks,
+                    writesPerDay, getsPerDay, takeoverMillis, takeoverRequests);
+        }
+    }
+
+    private record Day(List<Long> segmentIds, long endMillis) {}
+
+    private final LongRunFixture fixture;
+    private final long readingMillis;
+    private final RetentionPolicy policy;
+    private final Deque<Day> days = new ArrayDeque<>();
+    private LoadGenerator generator;
+
+    ThreeYears(LongRunFixture fixture) {
+        int scale = (int) fixture.getOption("scale");
+        this.fixture = fixture;
+        readingMillis = 365 * LongRunFixture.DAY_MILLIS / scale / SAMPLES_PER_YEAR / READINGS_PER_SAMPLE;
+        policy = new RetentionPolicy(LongRunFixture.TWO_YEARS.maxAgeMillis() / scale, 0);
+        fixture.scaleTables(scale);
+        FleetContainerLoad.openContainer(fixture);
+        generator = startDay();
+    }
+
+    /** Compares the last third of the third year with the third before it, over which unbounded growth would add 13%. */
+    void verifySteadyState() {
+        List<Sample> samples = new ArrayList<>();
+        System.out.println(CSV_HEADER);
+        while (samples.size() < SAMPLE_COUNT) {
+            samples.add(measureSample());
+            System.out.println(samples.getLast().formatCsv((double) samples.size() / SAMPLES_PER_YEAR));
+        }
+        assertGrowthBelow(1.05, "table bytes", samples, Sample::tableBytes);
+        assertGrowthBelow(1.05, "objects", samples, Sample::objects);
+        assertGrowthBelow(1.10, "garbage", samples, Sample::garbageChunks);
+        assertGrowthBelow(1.05, "writes", samples, Sample::writesPerDay);
+        assertGrowthBelow(1.05, "GETs", samples, Sample::getsPerDay);
+        assertThat(samples).allMatch(sample -> sample.takeoverMillis() < 2000);
+    }
+
+    private Sample measureSample() {
+        fixture.store.resetCounters();
+        long startMillis = fixture.getTimeMillis();
+        long garbageChunks = 0;
+        for (int reading = 1; reading <= READINGS_PER_SAMPLE; reading++) {
+            replaceSegments();
+            generator.runLoad(startMillis + reading * readingMillis - fixture.getTimeMillis());
+            garbageChunks += fixture.getContainer().getStatus().backlog().gc().garbageChunks();
+            if (reading == READINGS_PER_SAMPLE / 2) {
+                fixture.moveContainer();
+            }
+        }
+        fixture.failOverContainer();
+        ContainerStatus status = fixture.getContainer().getStatus();
+        ModelStore store = fixture.store;
+        long writeCount = store.getTraffic("PUT").requestCount() + store.getTraffic("LIST").requestCount()
+                - store.getTraffic("PUT log").requestCount();
+        long getCount = store.getTraffic("GET").requestCount();
+        long durationMillis = fixture.getTimeMillis() - startMillis;
+        return new Sample(
+                AgedTables.sumSizeBytes(fixture.readVersion().journal().tables()),
+                store.getKeys().size(),
+                countPermanentObjects(status.epoch() - 2),
+                garbageChunks / READINGS_PER_SAMPLE,
+                writeCount * LongRunFixture.DAY_MILLIS / durationMillis,
+                getCount * LongRunFixture.DAY_MILLIS / durationMillis,
+                status.takeover().duration().toMillis(),
+                status.takeover().requestCount());
+    }
+
+    /** Counts the epoch records and slots up to {@code lastEpoch}, whose log and journal have been collected. */
+    private long countPermanentObjects(long lastEpoch) {
+        return fixture.store.getKeys().stream()
+                .filter(key -> key.contains("/epoch/") || key.contains("/log/") || key.contains("/journal/"))
+                .filter(key -> ChunkKey.parse(key).orElseThrow().epoch() <= lastEpoch)
+                .count();
+    }
+
+    private void replaceSegments() {
+        if (fixture.getTimeMillis() >= days.getLast().endMillis()) {
+            fixture.callForEach(days.getLast().segmentIds(), Container::sealSegment);
+            generator = startDay();
+        }
+        if (fixture.getTimeMillis() >= days.getFirst().endMillis() + policy.maxAgeMillis() + LongRunFixture.HOUR_MILLIS) {
+            List<Long> expiredIds = days.removeFirst().segmentIds();
+            assertThat(fixture.callForEach(expiredIds, (owner, segmentId) -> owner.getSegmentInfo(segmentId)))
+                    .allMatch(segment -> segment.startOffset() == segment.length(), "is truncated by retention");
+            fixture.callForEach(expiredIds, Container::deleteSegment);
+        }
+    }
+
+    private LoadGenerator startDay() {
+        long endMillis = fixture.getTimeMillis() + LongRunFixture.DAY_MILLIS;
+        double[] bytesPerSecond = FleetContainerLoad.computeRates(fixture);
+        List<Long> segmentIds = fixture.createSegments(
+                bytesPerSecond.length, index -> FleetContainerLoad.formatName(index) + "/" + endMillis, policy);
+        days.add(new Day(segmentIds, endMillis));
+        return new LoadGenerator(fixture, segmentIds, bytesPerSecond);
+    }
+
+    private static void assertGrowthBelow(double maxRatio, String name, List<Sample> samples, ToLongFunction<Sample> metric) {
+        List<Long> sums = Lists.partition(samples, SAMPLES_PER_YEAR / 3).stream()
+                .map(period -> period.stream().mapToLong(metric).sum())
+                .toList();
+        assertThat((double) sums.getLast() / sums.get(sums.size() - 2)).as("growth of %s", name).isLessThan(maxRatio);
+    }
+}
