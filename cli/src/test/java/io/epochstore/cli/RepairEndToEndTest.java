@@ -1,11 +1,11 @@
 package io.epochstore.cli;
 
-import io.epochstore.core.format.layout.ChunkKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.SystemEnvironment;
@@ -64,7 +64,12 @@ class RepairEndToEndTest {
         int damagedId = ChunkKey.parse(missingKey).orElseThrow().containerId();
         for (int firstId : List.of(0, 2)) {
             int exitCode = damagedId / 2 == firstId / 2 ? ExitCodes.DATA_CORRUPTED : 0;
-            runCommand(exitCode, "fsck", "--container=" + firstId + "-" + (firstId + 1), "--state-file=" + stateFile, store);
+            runCommand(
+                    exitCode,
+                    "fsck",
+                    "--container=" + firstId + "-" + (firstId + 1),
+                    "--state-file=" + stateFile,
+                    store);
             assertThat(stateFile).doesNotExist();
         }
         runCommand(ExitCodes.INVALID_INPUT, "fsck", "--container=2-4", store);

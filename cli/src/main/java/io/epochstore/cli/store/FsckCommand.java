@@ -1,29 +1,29 @@
 package io.epochstore.cli.store;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import org.jspecify.annotations.Nullable;
-import io.epochstore.core.tools.fsck.FsckCheckpoint;
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNullElse;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ProgressReporter;
-import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.tools.fsck.Fsck;
+import io.epochstore.core.tools.fsck.FsckCheckpoint;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -51,13 +51,15 @@ public final class FsckCommand implements Callable<Integer> {
             names = "--container",
             split = ",",
             paramLabel = "ID[-ID]",
-            description = "Check only these containers or inclusive ranges, for example to split a check over machines.")
+            description =
+                    "Check only these containers or inclusive ranges, for example to split a check over machines.")
     private @Nullable List<String> containerRanges;
 
     @Option(
             names = "--state-file",
             paramLabel = "FILE",
-            description = "Save the progress in this file, and resume from it if it exists. A finished check deletes it.")
+            description =
+                    "Save the progress in this file, and resume from it if it exists. A finished check deletes it.")
     private @Nullable Path statePath;
 
     @Option(names = "--json", description = "Print the report as JSON.")
@@ -141,7 +143,7 @@ public final class FsckCommand implements Callable<Integer> {
         return "%s of %s containers finished, %s objects checked, %s MB verified, %s objects listed"
                 .formatted(
                         progress.finishedContainers(),
-containerCount,
+                        containerCount,
                         progress.checkedObjects(),
                         progress.verifiedBytes() / 1_000_000,
                         progress.listedObjects());

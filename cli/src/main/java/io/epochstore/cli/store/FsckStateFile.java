@@ -43,7 +43,9 @@ record FsckStateFile(Path path, UUID clusterId, FsckOptions options) {
                 clusterId);
         checkArgument(
                 options.equals(content.options())
-                        && containerIds.equals(content.containers().stream().map(FsckCheckpoint::containerId).toList()),
+                        && containerIds.equals(content.containers().stream()
+                                .map(FsckCheckpoint::containerId)
+                                .toList()),
                 "--state-file %s belongs to a check with other options or containers; repeat those, or delete the file",
                 path);
         return content.containers();

@@ -70,13 +70,19 @@ final class AgedTables {
         }
         System.out.printf(
                 "day %d: %.1f MB in %d chunks, %.0f bytes per live row; write amplification %.1f, largest merge %.2f MB%n",
-                day, sumSizeBytes(chunks) / 1e6, chunks.size(), computeBytesPerLiveRow(),
-                (double) mergedBytes / flushedBytes, maxMergeInputBytes / 1e6);
+                day,
+                sumSizeBytes(chunks) / 1e6,
+                chunks.size(),
+                computeBytesPerLiveRow(),
+                (double) mergedBytes / flushedBytes,
+                maxMergeInputBytes / 1e6);
     }
 
     double computeBytesPerLiveRow() {
         return (double) sumSizeBytes(chunks)
-                / segments.stream().mapToLong(segment -> segment.addedCount - segment.removedCount).sum();
+                / segments.stream()
+                        .mapToLong(segment -> segment.addedCount - segment.removedCount)
+                        .sum();
     }
 
     List<Long> getSegmentIds() {
@@ -98,7 +104,11 @@ final class AgedTables {
     }
 
     private void executeMerge(MergePlan plan) {
-        var outputs = tables.merge(plan, Stream.generate(fixture::allocateTableKey).limit(plan.maxOutputCount()).toList());
+        var outputs = tables.merge(
+                plan,
+                Stream.generate(fixture::allocateTableKey)
+                        .limit(plan.maxOutputCount())
+                        .toList());
         maxMergeInputBytes = Math.max(maxMergeInputBytes, sumSizeBytes(plan.inputs()));
         mergedBytes += sumSizeBytes(outputs);
         chunks.removeAll(plan.inputs());
@@ -122,7 +132,8 @@ final class AgedTables {
             double checkpointBytes = bytesPerSecond * CHECKPOINT_MILLIS / 1000;
             chunkMillis = checkpointBytes >= 2e6
                     ? CHECKPOINT_MILLIS / (long) Math.ceil(checkpointBytes / CheckpointSettings.MAX_CHUNK_BYTES)
-                    : Math.min(LongRunFixture.HOUR_MILLIS, (long) (1000.0 * CheckpointSettings.MAX_CHUNK_BYTES / bytesPerSecond));
+                    : Math.min(LongRunFixture.HOUR_MILLIS, (long)
+                            (1000.0 * CheckpointSettings.MAX_CHUNK_BYTES / bytesPerSecond));
             chunkBytes = (int) (bytesPerSecond * chunkMillis / 1000);
         }
 
@@ -135,7 +146,13 @@ final class AgedTables {
                 batch.getChanges().delete(Table.GARBAGE.encodeKey(garbageSequence++));
             }
             batch.putSegment(new SegmentRow(
-                    id, name, 0, SegmentRow.State.OPEN, removedCount * chunkBytes, addedCount * chunkBytes, policy,
+                    id,
+                    name,
+                    0,
+                    SegmentRow.State.OPEN,
+                    removedCount * chunkBytes,
+                    addedCount * chunkBytes,
+                    policy,
                     originMillis + addedCount * chunkMillis));
             batch.putProgress(new SegmentProgressRow(id, removedCount * chunkBytes));
             if (chunks.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.epochstore.core.longrun;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochstore.core.api.AuditStatus;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
@@ -16,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The audit of a container with {@code chunkCount} preloaded chunks. */
 final class AuditScenarios {
@@ -46,7 +47,8 @@ final class AuditScenarios {
             fixture.await(audit);
         });
         System.out.printf(
-                "%,d keys in %,d ms, from epoch %d to %d%n", countListedKeys(fixture), durationMillis, firstEpoch, getEpoch(fixture));
+                "%,d keys in %,d ms, from epoch %d to %d%n",
+                countListedKeys(fixture), durationMillis, firstEpoch, getEpoch(fixture));
         assertThat(getEpoch(fixture)).as("epoch").isGreaterThan(firstEpoch);
         assertThat(countListedKeys(fixture)).as("listed keys").isGreaterThan(chunkCount);
     }
@@ -73,7 +75,9 @@ final class AuditScenarios {
         assertThat(deletions).allMatch(deletion -> deletion.isDone() && !deletion.isCompletedExceptionally());
 
         long delayMillis = fixture.measureMillis(() -> verifyOrphanDeletion(fixture, getEpoch(fixture) - 1));
-        System.out.printf("the PUT that was 3 hours late was deleted after %.1f hours%n", (double) delayMillis / LongRunFixture.HOUR_MILLIS);
+        System.out.printf(
+                "the PUT that was 3 hours late was deleted after %.1f hours%n",
+                (double) delayMillis / LongRunFixture.HOUR_MILLIS);
     }
 
     /** Each of the first two rotations ends within a week, although the container moves every six hours. */
@@ -87,10 +91,13 @@ final class AuditScenarios {
                 fixture.moveContainer();
                 fixture.sleepMillis(6 * LongRunFixture.HOUR_MILLIS);
                 status = fixture.getContainer().getStatus().backlog().gc().audit();
-                assertThat(fixture.getTimeMillis() - startMillis).as("duration of %s", status).isLessThan(7 * LongRunFixture.DAY_MILLIS);
+                assertThat(fixture.getTimeMillis() - startMillis)
+                        .as("duration of %s", status)
+                        .isLessThan(7 * LongRunFixture.DAY_MILLIS);
             } while (status.rotationEndTimeMillis() <= startMillis);
             System.out.printf(
-                    "rotation %d took %.1f days%n", rotation, (double) (status.rotationEndTimeMillis() - startMillis) / LongRunFixture.DAY_MILLIS);
+                    "rotation %d took %.1f days%n",
+                    rotation, (double) (status.rotationEndTimeMillis() - startMillis) / LongRunFixture.DAY_MILLIS);
             assertThat(countListedKeys(fixture)).as("listed keys").isGreaterThan(rotation * chunkCount);
             startMillis = status.rotationEndTimeMillis();
         }
@@ -101,10 +108,14 @@ final class AuditScenarios {
         long multiplier = fixture.findOption("timerMultiplier").orElse(1.0).longValue();
         GcSettings gc = fixture.config.gc();
         fixture.config = fixture.config.withGc(new GcSettings(
-                gc.interval().multipliedBy(multiplier), gc.batchSize(), gc.maxClockSkew(), gc.fencedEpochAuditDelays(),
+                gc.interval().multipliedBy(multiplier),
+                gc.batchSize(),
+                gc.maxClockSkew(),
+                gc.fencedEpochAuditDelays(),
                 gc.auditRotationInterval().multipliedBy(multiplier)));
         CompactionSettings compaction = fixture.config.compaction();
-        fixture.scaleCompaction(1, compaction.smallChunkBytes(), compaction.interval().multipliedBy(multiplier));
+        fixture.scaleCompaction(
+                1, compaction.smallChunkBytes(), compaction.interval().multipliedBy(multiplier));
         fixture.openContainer(TakeoverHint.NONE);
     }
 
@@ -113,7 +124,9 @@ final class AuditScenarios {
         long deadlineMillis = fixture.getTimeMillis() + LongRunFixture.DAY_MILLIS;
         fixture.store.create(key, Unpooled.wrappedBuffer(new byte[1]));
         while (fixture.store.getKeys().contains(key)) {
-            assertThat(fixture.getTimeMillis()).as("time at which %s exists", key).isLessThan(deadlineMillis);
+            assertThat(fixture.getTimeMillis())
+                    .as("time at which %s exists", key)
+                    .isLessThan(deadlineMillis);
             fixture.sleepMillis(2000);
         }
     }
@@ -133,15 +146,31 @@ final class AuditScenarios {
         long endMillis = fixture.getTimeMillis();
         List<SegmentRow> segments = IntStream.range(SEGMENT_COUNT, 2 * SEGMENT_COUNT)
                 .mapToObj(index -> new SegmentRow(
-                        LongRunFixture.computeSegmentId(index), "history-" + index, 0, SegmentRow.State.SEALED, FIRST_OFFSET,
-                        FIRST_OFFSET + chunksPerSegment * CHUNK_BYTES, RetentionPolicy.KEEP_ALL, endMillis))
+                        LongRunFixture.computeSegmentId(index),
+                        "history-" + index,
+                        0,
+                        SegmentRow.State.SEALED,
+                        FIRST_OFFSET,
+                        FIRST_OFFSET + chunksPerSegment * CHUNK_BYTES,
+                        RetentionPolicy.KEEP_ALL,
+                        endMillis))
                 .toList();
         LongFunction<SegmentChunkKey> createKey = index -> new SegmentChunkKey(
-                LongRunFixture.CONTAINER_ID, Format.FIRST_EPOCH, segments.get((int) (index / chunksPerSegment)).segmentId(),
-                FIRST_OFFSET + index % chunksPerSegment * CHUNK_BYTES, 0);
-        fixture.preloadRows(segments, LongStream.range(0, chunkCount).mapToObj(index -> LongRunFixture.createExtent(
-                createKey.apply(index), CHUNK_BYTES, endMillis - (chunksPerSegment - index % chunksPerSegment) * CHUNK_MILLIS, CHUNK_MILLIS)));
-        fixture.store.setSyntheticKeys(chunkCount, index -> createKey.apply(index).format());
+                LongRunFixture.CONTAINER_ID,
+                Format.FIRST_EPOCH,
+                segments.get((int) (index / chunksPerSegment)).segmentId(),
+                FIRST_OFFSET + index % chunksPerSegment * CHUNK_BYTES,
+                0);
+        fixture.preloadRows(
+                segments,
+                LongStream.range(0, chunkCount)
+                        .mapToObj(index -> LongRunFixture.createExtent(
+                                createKey.apply(index),
+                                CHUNK_BYTES,
+                                endMillis - (chunksPerSegment - index % chunksPerSegment) * CHUNK_MILLIS,
+                                CHUNK_MILLIS)));
+        fixture.store.setSyntheticKeys(
+                chunkCount, index -> createKey.apply(index).format());
         return chunkCount;
     }
 }

@@ -1,5 +1,7 @@
 package io.epochstore.core.longrun;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.Outcome;
@@ -13,7 +15,6 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Scenarios in which segments and writers are replaced every day, through the container's API. */
 final class ChurnScenarios {
@@ -36,12 +37,15 @@ final class ChurnScenarios {
         FleetContainerLoad.openContainer(fixture);
         Queue<List<Long>> segmentIdsByDay = new ArrayDeque<>();
         for (int day = 1; day <= dayCount; day++) {
-            List<Long> segmentIds = fixture.createSegments(SEGMENTS_PER_DAY, _ -> "fleet/" + drawUuid(), RetentionPolicy.KEEP_ALL);
+            List<Long> segmentIds =
+                    fixture.createSegments(SEGMENTS_PER_DAY, _ -> "fleet/" + drawUuid(), RetentionPolicy.KEEP_ALL);
             appendWithNewWriters(segmentIds, WRITERS_PER_DAY);
             fixture.sleepMillis(30_000);
             fixture.callForEach(segmentIds, Container::sealSegment);
             // An epoch's renewal may cancel the request.
-            fixture.environment.scheduler().awaitCompletion(fixture.getContainer().compactNow());
+            fixture.environment
+                    .scheduler()
+                    .awaitCompletion(fixture.getContainer().compactNow());
             segmentIdsByDay.add(segmentIds);
             if (segmentIdsByDay.size() > RETAINED_DAYS) {
                 fixture.callForEach(segmentIdsByDay.remove(), Container::deleteSegment);
@@ -64,17 +68,22 @@ final class ChurnScenarios {
         }
         fixture.sleepMillis(8 * LongRunFixture.DAY_MILLIS);
         fixture.moveContainer();
-        assertThat((double) measureP99Millis(load) / initialP99Millis).as("relative p99").isLessThanOrEqualTo(1.2);
+        assertThat((double) measureP99Millis(load) / initialP99Millis)
+                .as("relative p99")
+                .isLessThanOrEqualTo(1.2);
     }
 
     private void verifyIdleContainer(int day) {
         fixture.sleepMillis(2 * LongRunFixture.MINUTE_MILLIS);
         fixture.moveContainer();
-        long listingMillis = fixture.measureMillis(() -> fixture.await(fixture.getContainer().listSegments("", "", 1000)));
+        long listingMillis =
+                fixture.measureMillis(() -> fixture.await(fixture.getContainer().listSegments("", "", 1000)));
         fixture.sleepMillis(2 * LongRunFixture.MINUTE_MILLIS);
         double getsPerSecond = fixture.measureTableGetRate();
 
-        System.out.printf("day %d: %.2f table GETs a second; first page after a move in %d ms%n", day, getsPerSecond, listingMillis);
+        System.out.printf(
+                "day %d: %.2f table GETs a second; first page after a move in %d ms%n",
+                day, getsPerSecond, listingMillis);
         assertThat(getsPerSecond).as("table GETs a second").isLessThanOrEqualTo(1);
         assertThat(listingMillis).as("listing time").isLessThanOrEqualTo(1000);
     }
@@ -104,8 +113,15 @@ final class ChurnScenarios {
         int checksum = Checksums.computeCrc32c(PAYLOAD, 0, PAYLOAD.length);
         List<Append> appends = IntStream.range(0, writerCount)
                 .mapToObj(index -> new Append(
-                        keys.get(index), opened.get(index).getOrThrow().generation(), 1, 0, Append.ANY_OFFSET, checksum,
-                        Unpooled.wrappedBuffer(PAYLOAD), 0, PAYLOAD.length))
+                        keys.get(index),
+                        opened.get(index).getOrThrow().generation(),
+                        1,
+                        0,
+                        Append.ANY_OFFSET,
+                        checksum,
+                        Unpooled.wrappedBuffer(PAYLOAD),
+                        0,
+                        PAYLOAD.length))
                 .toList();
         fixture.await(fixture.getContainer().append(appends, () -> {})).forEach(Outcome::getOrThrow);
     }

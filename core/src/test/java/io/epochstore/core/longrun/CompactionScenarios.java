@@ -1,9 +1,10 @@
 package io.epochstore.core.longrun;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Range;
 import io.epochstore.core.format.metadata.ExtentRow;
 import java.util.stream.DoubleStream;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What checkpoints and compaction write under the load of a container of the fleet. */
 final class CompactionScenarios {
@@ -19,7 +20,9 @@ final class CompactionScenarios {
         fixture.findOption("settleHours").ifPresent(load::runLoad);
         fixture.await(fixture.getContainer().handOff());
 
-        int[] lengths = fixture.readVersion().metadata().scanAllExtents()
+        int[] lengths = fixture.readVersion()
+                .metadata()
+                .scanAllExtents()
                 .filter(extent -> !extent.isPacked() && window.contains(extent.getLastCommitTimeMillis()))
                 .mapToInt(ExtentRow::length)
                 .sorted()
@@ -35,12 +38,15 @@ final class CompactionScenarios {
 
     /** Table writes are at most 3% of the ingest. With {@code chunkDivisor}, compaction starts within minutes instead of an hour. */
     static void verifyTableWrites(LongRunFixture fixture) {
-        fixture.findOption("chunkDivisor").map(Double::intValue).ifPresent(divisor ->
-                fixture.scaleCompaction(divisor, 100_000, fixture.config.compaction().interval().dividedBy(divisor)));
+        fixture.findOption("chunkDivisor")
+                .map(Double::intValue)
+                .ifPresent(divisor -> fixture.scaleCompaction(
+                        divisor, 100_000, fixture.config.compaction().interval().dividedBy(divisor)));
         var _ = FleetContainerLoad.create(fixture).runMeasuredWindow();
 
         double tableBytesPerLogByte =
-                (double) fixture.store.getTraffic("PUT table").size() / fixture.store.getTraffic("PUT log").size();
+                (double) fixture.store.getTraffic("PUT table").size()
+                        / fixture.store.getTraffic("PUT log").size();
         long packAgeMillis = fixture.getContainer().getStatus().backlog().oldestPackAgeMillis();
         System.out.printf("%.4f table bytes per log byte; oldest pack %,d ms%n", tableBytesPerLogByte, packAgeMillis);
         assertThat(tableBytesPerLogByte).as("table bytes per log byte").isLessThanOrEqualTo(0.03);

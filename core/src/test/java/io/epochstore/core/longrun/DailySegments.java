@@ -1,5 +1,7 @@
 package io.epochstore.core.longrun;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.layout.Format;
@@ -9,7 +11,6 @@ import io.epochstore.core.format.metadata.SegmentRow;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** An idle container with the sealed segments that {@code segmentsPerDay} creations leave a day before the first expires. */
 final class DailySegments {
@@ -25,7 +26,8 @@ final class DailySegments {
         fixture.sleepMillis(10 * LongRunFixture.MINUTE_MILLIS);
         long backfillGetCount = fixture.store.getTraffic("GET table").requestCount();
         double getsPerSecond = fixture.measureTableGetRate();
-        long listingMillis = fixture.measureMillis(() -> assertThat(countSegments(fixture)).isEqualTo(segmentCount));
+        long listingMillis =
+                fixture.measureMillis(() -> assertThat(countSegments(fixture)).isEqualTo(segmentCount));
 
         System.out.printf(
                 "%,d segments: %,d table GETs in ten minutes, then %.2f a second; listed in %,d ms%n",
@@ -38,7 +40,8 @@ final class DailySegments {
         int segmentCount = 0;
         String afterName = "";
         while (true) {
-            List<SegmentInfo> page = fixture.await(fixture.getContainer().listSegments("", afterName, Limits.MAX_PAGE_SIZE));
+            List<SegmentInfo> page =
+                    fixture.await(fixture.getContainer().listSegments("", afterName, Limits.MAX_PAGE_SIZE));
             if (page.isEmpty()) {
                 return segmentCount;
             }
@@ -55,18 +58,28 @@ final class DailySegments {
         List<SegmentRow> segments = IntStream.range(0, segmentsPerDay * DAY_COUNT)
                 .mapToObj(index -> new SegmentRow(
                         LongRunFixture.computeSegmentId(index),
-                        "fleet/stream-%05d/%s".formatted(index % segmentsPerDay, LocalDate.ofEpochDay(21_000 + index / segmentsPerDay)),
-                        index, SegmentRow.State.SEALED, 0, (long) extentCount * CHUNK_BYTES, LongRunFixture.TWO_YEARS,
+                        "fleet/stream-%05d/%s"
+                                .formatted(
+                                        index % segmentsPerDay, LocalDate.ofEpochDay(21_000 + index / segmentsPerDay)),
+                        index,
+                        SegmentRow.State.SEALED,
+                        0,
+                        (long) extentCount * CHUNK_BYTES,
+                        LongRunFixture.TWO_YEARS,
                         originMillis + (index / segmentsPerDay + 1) * LongRunFixture.DAY_MILLIS))
                 .toList();
-        fixture.preloadRows(segments, IntStream.range(0, segments.size() * extentCount)
-                .mapToObj(index -> createExtent(segments.get(index / extentCount), index % extentCount, extentCount)));
+        fixture.preloadRows(
+                segments,
+                IntStream.range(0, segments.size() * extentCount)
+                        .mapToObj(index ->
+                                createExtent(segments.get(index / extentCount), index % extentCount, extentCount)));
         return segments.size();
     }
 
     private static ExtentRow createExtent(SegmentRow segment, long index, int extentCount) {
         long spanMillis = LongRunFixture.DAY_MILLIS / extentCount;
-        var key = new SegmentChunkKey(LongRunFixture.CONTAINER_ID, Format.FIRST_EPOCH, segment.segmentId(), index * CHUNK_BYTES, index);
+        var key = new SegmentChunkKey(
+                LongRunFixture.CONTAINER_ID, Format.FIRST_EPOCH, segment.segmentId(), index * CHUNK_BYTES, index);
         return LongRunFixture.createExtent(
                 key, CHUNK_BYTES, segment.lastCommitTimeMillis() - (extentCount - 1 - index) * spanMillis, spanMillis);
     }

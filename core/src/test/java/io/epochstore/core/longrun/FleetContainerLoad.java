@@ -38,7 +38,8 @@ final class FleetContainerLoad {
         openContainer(fixture);
         int segmentCount = computeRates(fixture).length;
         return new FleetContainerLoad(
-                fixture, fixture.createSegments(segmentCount, FleetContainerLoad::formatName, LongRunFixture.TWO_YEARS));
+                fixture,
+                fixture.createSegments(segmentCount, FleetContainerLoad::formatName, LongRunFixture.TWO_YEARS));
     }
 
     static void openContainer(LongRunFixture fixture) {
@@ -55,7 +56,8 @@ final class FleetContainerLoad {
     static double[] computeRates(LongRunFixture fixture) {
         double firstRank = fixture.findOption("firstRank").orElse(FLEET_CONTAINER_COUNT / 2);
         double rankStride = fixture.findOption("rankStride").orElse(FLEET_CONTAINER_COUNT);
-        double divisor = fixture.findOption("rateDivisor").orElse(1.0) * fixture.findOption("byteDivisor").orElse(1.0);
+        double divisor = fixture.findOption("rateDivisor").orElse(1.0)
+                * fixture.findOption("byteDivisor").orElse(1.0);
         return DoubleStream.iterate(firstRank, rank -> rank <= FLEET_SEGMENT_COUNT, rank -> rank + rankStride)
                 .map(rank -> FLEET_BYTES_PER_SECOND / ZIPF_SUM * Math.pow(rank, -ZIPF_EXPONENT) / divisor)
                 .toArray();

@@ -1,5 +1,7 @@
 package io.epochstore.core.longrun;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.tools.fsck.Fsck;
@@ -14,7 +16,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.DoubleStream;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Checks of a container that has written a chunk for each segment and checkpoint for {@code hours}. They read no payloads. */
 final class FsckScenarios {
@@ -29,7 +30,8 @@ final class FsckScenarios {
     /** At the measured rate, one process checks the fleet within a week. */
     static void verifyRate(LongRunFixture fixture) {
         writeChunks(fixture);
-        long durationMillis = fixture.measureMillis(() -> assertThat(createFsck(fixture).run().problems()).isEmpty());
+        long durationMillis = fixture.measureMillis(
+                () -> assertThat(createFsck(fixture).run().problems()).isEmpty());
 
         double objectsPerSecond = fixture.store.getKeys().size() * 1000.0 / durationMillis;
         double fleetDays = FLEET_OBJECT_COUNT / (CONCURRENT_CONTAINERS * objectsPerSecond) / 86_400;
@@ -40,7 +42,9 @@ final class FsckScenarios {
     /** A check that resumes from any checkpoint gives the report of an uninterrupted one, with fewer requests. */
     static void verifyResumption(LongRunFixture fixture) {
         writeChunks(fixture);
-        List<String> chunks = fixture.store.getKeys().stream().filter(key -> key.contains("/segment/")).toList();
+        List<String> chunks = fixture.store.getKeys().stream()
+                .filter(key -> key.contains("/segment/"))
+                .toList();
         for (int index = 0; index < chunks.size(); index += 500) {
             fixture.store.getKeys().remove(chunks.get(index));
         }
@@ -55,8 +59,9 @@ final class FsckScenarios {
         }
         FsckReport expected = fixture.await(report);
         assertThat(expected.missingObjects()).isEqualTo(Math.ceilDiv(chunks.size(), 500));
- assertThat(expected.leakedObjects()).isOne();
-        assertThat(checkpoints).map(FsckCheckpoint::position)
+        assertThat(expected.leakedObjects()).isOne();
+        assertThat(checkpoints)
+                .map(FsckCheckpoint::position)
                 .anyMatch(position -> position.segmentId() > 0)
                 .anyMatch(position -> position.listCursor() != null);
 
@@ -65,24 +70,34 @@ final class FsckScenarios {
             fixture.store.resetCounters();
             assertThat(createFsck(fixture).resume(List.of(checkpoint)))
                     .as("report from %s", checkpoint.position())
-                    .usingRecursiveComparison().ignoringFields("segments").isEqualTo(expected);
+                    .usingRecursiveComparison()
+                    .ignoringFields("segments")
+                    .isEqualTo(expected);
             requestCounts.add(fixture.store.getTraffic("").requestCount());
         }
         assertThat(requestCounts.get(requestCounts.size() / 2)).isLessThan(requestCounts.getFirst() / 2);
     }
 
     private static Fsck createFsck(LongRunFixture fixture) {
-        return new Fsck(fixture.store, LongRunFixture.CLUSTER, fixture.environment, new FsckOptions(0, Format.FIRST_EPOCH, 1));
+        return new Fsck(
+                fixture.store, LongRunFixture.CLUSTER, fixture.environment, new FsckOptions(0, Format.FIRST_EPOCH, 1));
     }
 
     private static void writeChunks(LongRunFixture fixture) {
         CheckpointSettings checkpoint = fixture.config.checkpoint();
         fixture.config = fixture.config.withCheckpoint(new CheckpointSettings(
-                checkpoint.logBytes(), checkpoint.logChunks(), checkpoint.maxDelay(), /* segmentChunkBytes= */ 1, checkpoint.maxConcurrency()));
+                checkpoint.logBytes(),
+                checkpoint.logChunks(),
+                checkpoint.maxDelay(),
+                /* segmentChunkBytes= */ 1,
+                checkpoint.maxConcurrency()));
         fixture.openContainer(TakeoverHint.NONE);
-        List<Long> segmentIds = fixture.createSegments(SEGMENT_COUNT, FleetContainerLoad::formatName, LongRunFixture.TWO_YEARS);
-        double[] bytesPerSecond = DoubleStream.generate(() -> 2000).limit(SEGMENT_COUNT).toArray();
-        new LoadGenerator(fixture, segmentIds, bytesPerSecond).runLoad((long) (fixture.getOption("hours") * LongRunFixture.HOUR_MILLIS));
+        List<Long> segmentIds =
+                fixture.createSegments(SEGMENT_COUNT, FleetContainerLoad::formatName, LongRunFixture.TWO_YEARS);
+        double[] bytesPerSecond =
+                DoubleStream.generate(() -> 2000).limit(SEGMENT_COUNT).toArray();
+        new LoadGenerator(fixture, segmentIds, bytesPerSecond)
+                .runLoad((long) (fixture.getOption("hours") * LongRunFixture.HOUR_MILLIS));
         fixture.await(fixture.getContainer().handOff());
     }
 }

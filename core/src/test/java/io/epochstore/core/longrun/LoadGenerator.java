@@ -50,12 +50,16 @@ final class LoadGenerator {
     LoadGenerator(LongRunFixture fixture, List<Long> segmentIds, double[] bytesPerSecond) {
         this.fixture = fixture;
         tickMillis = fixture.findOption("tickMillis").orElse(35.0).longValue();
-        sizes = fixture.findOption("appendBytes").map(size -> List.of(size.intValue())).orElse(FLEET_SIZES);
-        checksums = sizes.stream().mapToInt(size -> Checksums.computeCrc32c(new byte[size], 0, size)).toArray();
+        sizes = fixture.findOption("appendBytes")
+                .map(size -> List.of(size.intValue()))
+                .orElse(FLEET_SIZES);
+        checksums = sizes.stream()
+                .mapToInt(size -> Checksums.computeCrc32c(new byte[size], 0, size))
+                .toArray();
         cumulativeRates = bytesPerSecond.clone();
         for (int index = 1; index < cumulativeRates.length; index++) {
- cumulativeRates[index] += cumulativeRates[index - 1];
-}
+            cumulativeRates[index] += cumulativeRates[index - 1];
+        }
         for (long segmentId : segmentIds) {
             writersBySegment.add(Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()))
                     .limit(4L + writersBySegment.size() % 2)
@@ -63,7 +67,8 @@ final class LoadGenerator {
                     .toList());
         }
         List<Writer> writers = writersBySegment.stream().flatMap(List::stream).toList();
-        var opened = fixture.await(fixture.getContainer().openWriters(writers.stream().map(writer -> writer.key).toList()));
+        var opened = fixture.await(fixture.getContainer()
+                .openWriters(writers.stream().map(writer -> writer.key).toList()));
         for (int index = 0; index < writers.size(); index++) {
             writers.get(index).generation = opened.get(index).getOrThrow().generation();
         }
@@ -79,7 +84,9 @@ final class LoadGenerator {
         while (fixture.getTimeMillis() < endMillis) {
             fixture.sleepMillis(tickMillis);
             List<Writer> senders = new ArrayList<>();
-            for (nextAppendMillis -= tickMillis; nextAppendMillis < 0; nextAppendMillis += random.nextExponential() * meanGapMillis) {
+            for (nextAppendMillis -= tickMillis;
+                    nextAppendMillis < 0;
+                    nextAppendMillis += random.nextExponential() * meanGapMillis) {
                 senders.add(drawWriter());
             }
             if (!senders.isEmpty()) {
@@ -94,7 +101,10 @@ final class LoadGenerator {
 
     String formatLatency() {
         return "append latency p50 %d, p99 %d, maximum %d ms"
-                .formatted(latencyMillis.getValueAtPercentile(50), latencyMillis.getValueAtPercentile(99), latencyMillis.getMaxValue());
+                .formatted(
+                        latencyMillis.getValueAtPercentile(50),
+                        latencyMillis.getValueAtPercentile(99),
+                        latencyMillis.getMaxValue());
     }
 
     private double getTotalRate() {
@@ -122,7 +132,14 @@ final class LoadGenerator {
     private Append createAppend(Writer writer) {
         int sizeIndex = random.nextInt(sizes.size());
         return new Append(
-                writer.key, writer.generation, ++writer.sequence, writer.acknowledgedSequence, Append.ANY_OFFSET,
-                checksums[sizeIndex], PAYLOAD, 0, sizes.get(sizeIndex));
+                writer.key,
+                writer.generation,
+                ++writer.sequence,
+                writer.acknowledgedSequence,
+                Append.ANY_OFFSET,
+                checksums[sizeIndex],
+                PAYLOAD,
+                0,
+                sizes.get(sizeIndex));
     }
 }

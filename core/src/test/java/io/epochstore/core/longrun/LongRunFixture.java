@@ -1,6 +1,7 @@
 package io.epochstore.core.longrun;
 
-import java.util.function.IntFunction;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
@@ -48,10 +49,10 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** One production container on a {@link ModelStore}, in virtual time. Its settings are the defaults unless a scenario scales them. */
 final class LongRunFixture {
@@ -89,7 +90,8 @@ final class LongRunFixture {
 
     /** Runs {@code scenario} with the {@code name=value} pairs of {@code optionText}, of which the last of a name counts. */
     static void runScenario(Consumer<LongRunFixture> scenario, String optionText) {
-        new Simulation(1, Long.MAX_VALUE).run(environment -> scenario.accept(new LongRunFixture(environment, optionText)));
+        new Simulation(1, Long.MAX_VALUE)
+                .run(environment -> scenario.accept(new LongRunFixture(environment, optionText)));
     }
 
     double getOption(String name) {
@@ -98,7 +100,8 @@ final class LongRunFixture {
 
     /** The system property {@code longRun.<name>} overrides the scenario's own value. */
     Optional<Double> findOption(String name) {
-        return Optional.ofNullable(System.getProperty("longRun." + name, options.get(name))).map(Double::valueOf);
+        return Optional.ofNullable(System.getProperty("longRun." + name, options.get(name)))
+                .map(Double::valueOf);
     }
 
     static long computeSegmentId(long index) {
@@ -126,7 +129,8 @@ final class LongRunFixture {
                 memory.recoveryBytes(),
                 memory.readBytes(),
                 memory.compactionBytes(),
-                (long) (memory.blockCacheBytes() / findOption("containersPerNode").orElse(FLEET_CONTAINERS_PER_NODE)),
+                (long) (memory.blockCacheBytes()
+                        / findOption("containersPerNode").orElse(FLEET_CONTAINERS_PER_NODE)),
                 memory.rowCacheBytes(),
                 memory.tableWriteBytes()));
     }
@@ -146,19 +150,23 @@ final class LongRunFixture {
     void scaleChunks(int divisor) {
         CheckpointSettings checkpoint = config.checkpoint();
         CommitPolicy policy = config.commit().policy();
-        scaleCompaction(divisor, config.compaction().smallChunkBytes() / divisor, config.compaction().interval());
+        scaleCompaction(
+                divisor,
+                config.compaction().smallChunkBytes() / divisor,
+                config.compaction().interval());
         config = config.withCheckpoint(new CheckpointSettings(
                         checkpoint.logBytes() / divisor,
                         checkpoint.logChunks(),
                         checkpoint.maxDelay(),
                         checkpoint.segmentChunkBytes() / divisor,
                         checkpoint.maxConcurrency()))
-                .withCommit(config.commit().withPolicy(new CommitPolicy(
-                        policy.minInterval(),
-                        policy.baseInterval(),
-                        policy.maxInterval(),
-                        policy.bytesPerCommit() / divisor,
-                        policy.nodeCommitsPerSecond())));
+                .withCommit(config.commit()
+                        .withPolicy(new CommitPolicy(
+                                policy.minInterval(),
+                                policy.baseInterval(),
+                                policy.maxInterval(),
+                                policy.bytesPerCommit() / divisor,
+                                policy.nodeCommitsPerSecond())));
     }
 
     void scaleCompaction(int chunkDivisor, int smallChunkBytes, Duration interval) {
@@ -195,13 +203,17 @@ final class LongRunFixture {
 
     /** Creates {@code segmentCount} segments, and returns their ids. */
     List<Long> createSegments(int segmentCount, IntFunction<String> formatName, RetentionPolicy policy) {
-        List<String> names = IntStream.range(0, segmentCount).mapToObj(formatName).toList();
-        return callForEach(names, (owner, name) -> owner.createSegment(name, policy, 0).thenApply(SegmentInfo::segmentId));
+        List<String> names =
+                IntStream.range(0, segmentCount).mapToObj(formatName).toList();
+        return callForEach(
+                names, (owner, name) -> owner.createSegment(name, policy, 0).thenApply(SegmentInfo::segmentId));
     }
 
     /** Calls the container for all {@code arguments} at once, and returns the results. */
     <A, R> List<R> callForEach(List<A> arguments, BiFunction<Container, A, CompletableFuture<R>> call) {
-        var calls = arguments.stream().map(argument -> call.apply(getContainer(), argument)).toList();
+        var calls = arguments.stream()
+                .map(argument -> call.apply(getContainer(), argument))
+                .toList();
         return calls.stream().map(this::await).toList();
     }
 
@@ -231,7 +243,8 @@ final class LongRunFixture {
 
     /** Reads the durable state. Its tables stay readable only if no container is open. */
     ContainerInspector.Version readVersion() {
-        return new ContainerInspector(containerStore, environment, new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES)).getVersion();
+        return new ContainerInspector(containerStore, environment, new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES))
+                .getVersion();
     }
 
     <T> T await(CompletableFuture<T> future) {

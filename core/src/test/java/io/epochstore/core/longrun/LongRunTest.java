@@ -16,14 +16,18 @@ class LongRunTest {
     enum Scenario {
         TABLE_GROWTH("scale=128 days=2920 stepsPerDay=12", "scale=1024 days=1825 stepsPerDay=0.25"),
         AUDIT_NEVER_COMPLETES(
-                "chunkCount=5000000 firstRank=1 byteDivisor=64", "chunkCount=40000 byteDivisor=256 journalRecordsPerEpoch=32"),
+                "chunkCount=5000000 firstRank=1 byteDivisor=64",
+                "chunkCount=40000 byteDivisor=256 journalRecordsPerEpoch=32"),
         LATE_ORPHAN("chunkCount=2000000 moveCount=20", "chunkCount=100000 moveCount=2 timerMultiplier=24"),
         AUDIT_ROTATION("chunkCount=10000000", "chunkCount=100000 timerMultiplier=120"),
-        RETENTION_RESCANS("segmentsPerDay=156 extentsPerSegment=24", "segmentsPerDay=40 extentsPerSegment=2 containersPerNode=128"),
+        RETENTION_RESCANS(
+                "segmentsPerDay=156 extentsPerSegment=24",
+                "segmentsPerDay=40 extentsPerSegment=2 containersPerNode=128"),
         SEGMENT_LISTING("segmentsPerDay=1560 extentsPerSegment=4", null),
         SMALL_CHUNKS("warmupHours=0.1 hours=0.5", "warmupHours=0.02 hours=0.05"),
         PACK_ROW_REWRITES(
-                "rankStride=25.6 rateDivisor=8 warmupHours=0.5 hours=0.5", "warmupHours=0.04 hours=0.04 chunkDivisor=8"),
+                "rankStride=25.6 rateDivisor=8 warmupHours=0.5 hours=0.5",
+                "warmupHours=0.04 hours=0.04 chunkDivisor=8"),
         FSCK_RATE("hours=3 tickMillis=2000", "hours=0.25"),
         FSCK_RESUME("hours=1 tickMillis=2000", "hours=0.15"),
         THREE_YEARS_TYPICAL("scale=128 byteDivisor=1024 appendBytes=256 tickMillis=8000", null),
@@ -62,7 +66,8 @@ class LongRunTest {
     @Test
     @EnabledIfSystemProperty(named = "longRun", matches = ".+")
     void fullScenarioMeetsItsLimits() {
-        var scenario = Scenario.valueOf(System.getProperty("longRun").toUpperCase(Locale.ROOT).replace('-', '_'));
+        var scenario = Scenario.valueOf(
+                System.getProperty("longRun").toUpperCase(Locale.ROOT).replace('-', '_'));
 
         LongRunFixture.runScenario(scenario.getBody(), scenario.fullOptions);
     }

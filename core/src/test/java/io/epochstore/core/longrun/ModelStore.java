@@ -30,7 +30,8 @@ final class ModelStore implements ObjectStore {
     private static final double BYTES_PER_SECOND = 90e6;
     private static final String CONTAINER_PREFIX = ChunkKey.formatContainerPrefix(LongRunFixture.CONTAINER_ID);
     private static final String SYNTHETIC_CURSOR_PREFIX = "#";
-    private static final List<String> KIND_INFIXES = List.of("/log/", "/table/", "/pack/", "/segment/", "/journal/", "/epoch/");
+    private static final List<String> KIND_INFIXES =
+            List.of("/log/", "/table/", "/pack/", "/segment/", "/journal/", "/epoch/");
 
     /** Totals of requests. {@code size} counts the keys of a LIST or DELETE, and otherwise bytes. */
     record Traffic(long requestCount, long size) {
@@ -149,13 +150,16 @@ final class ModelStore implements ObjectStore {
 
     private ListPage listStoredKeys(String prefix, @Nullable String cursor) {
         List<ListPage.Entry> entries = new ArrayList<>();
-        for (var entry : objects.tailMap(cursor == null ? prefix : cursor, false).entrySet()) {
+        for (var entry :
+                objects.tailMap(cursor == null ? prefix : cursor, false).entrySet()) {
             if (entries.size() == PAGE_SIZE || !entry.getKey().startsWith(prefix)) {
                 break;
             }
-            entries.add(new ListPage.Entry(entry.getKey(), entry.getValue().content().getSizeBytes()));
+            entries.add(new ListPage.Entry(
+                    entry.getKey(), entry.getValue().content().getSizeBytes()));
         }
-        return new ListPage(entries, entries.size() == PAGE_SIZE ? entries.getLast().key() : null);
+        return new ListPage(
+                entries, entries.size() == PAGE_SIZE ? entries.getLast().key() : null);
     }
 
     private void countRequest(String operation, String key, long size) {
@@ -164,7 +168,8 @@ final class ModelStore implements ObjectStore {
     }
 
     private void delayRequest(double medianMillis, double sigma, long sizeBytes) {
-        double nanos = medianMillis * 1e6 * Math.exp(sigma * random.nextGaussian()) + sizeBytes * 1e9 / BYTES_PER_SECOND;
+        double nanos =
+                medianMillis * 1e6 * Math.exp(sigma * random.nextGaussian()) + sizeBytes * 1e9 / BYTES_PER_SECOND;
         environment.scheduler().sleep(Duration.ofNanos((long) nanos));
     }
 }

@@ -31,6 +31,8 @@ final class TableScenarios {
 
         fixture.failOverContainer();
         System.out.println(fixture.getContainer().getStatus().takeover());
-        assertThat(load.generator.latencyMillis.getMaxValue()).as("slowest append").isLessThanOrEqualTo(1000);
+        assertThat(load.generator.latencyMillis.getMaxValue())
+                .as("slowest append")
+                .isLessThanOrEqualTo(1000);
     }
 }

@@ -1,5 +1,7 @@
 package io.epochstore.core.longrun;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Lists;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
@@ -11,7 +13,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Three years of one container of the fleet under two-year retention, both divided by {@code scale}. Background work keeps its
@@ -36,12 +37,27 @@ final class ThreeYears {
      * @param writesPerDay PUTs and LISTs, without those of the log, whose rate the load generator sets
      */
     private record Sample(
-            long tableBytes, long objects, long permanentObjects, long garbageChunks, long writesPerDay, long getsPerDay,
-            long takeoverMillis, long takeoverRequests) {
+            long tableBytes,
+            long objects,
+            long permanentObjects,
+            long garbageChunks,
+            long writesPerDay,
+            long getsPerDay,
+            long takeoverMillis,
+            long takeoverRequests) {
         String formatCsv(double year) {
             return String.format(
-                    Locale.ROOT, "%.3f,%d,%d,%d,%d,%d,%d,%d,%d", year, tableBytes, objects, permanentObjects, garbageChunks,
-                    writesPerDay, getsPerDay, takeoverMillis, takeoverRequests);
+                    Locale.ROOT,
+                    "%.3f,%d,%d,%d,%d,%d,%d,%d,%d",
+                    year,
+                    tableBytes,
+                    objects,
+                    permanentObjects,
+                    garbageChunks,
+                    writesPerDay,
+                    getsPerDay,
+                    takeoverMillis,
+                    takeoverRequests);
         }
     }
 
@@ -94,7 +110,8 @@ final class ThreeYears {
         fixture.failOverContainer();
         ContainerStatus status = fixture.getContainer().getStatus();
         ModelStore store = fixture.store;
-        long writeCount = store.getTraffic("PUT").requestCount() + store.getTraffic("LIST").requestCount()
+        long writeCount = store.getTraffic("PUT").requestCount()
+                + store.getTraffic("LIST").requestCount()
                 - store.getTraffic("PUT log").requestCount();
         long getCount = store.getTraffic("GET").requestCount();
         long durationMillis = fixture.getTimeMillis() - startMillis;
@@ -122,7 +139,8 @@ final class ThreeYears {
             fixture.callForEach(days.getLast().segmentIds(), Container::sealSegment);
             generator = startDay();
         }
-        if (fixture.getTimeMillis() >= days.getFirst().endMillis() + policy.maxAgeMillis() + LongRunFixture.HOUR_MILLIS) {
+        if (fixture.getTimeMillis()
+                >= days.getFirst().endMillis() + policy.maxAgeMillis() + LongRunFixture.HOUR_MILLIS) {
             List<Long> expiredIds = days.removeFirst().segmentIds();
             assertThat(fixture.callForEach(expiredIds, (owner, segmentId) -> owner.getSegmentInfo(segmentId)))
                     .allMatch(segment -> segment.startOffset() == segment.length(), "is truncated by retention");
@@ -139,10 +157,13 @@ final class ThreeYears {
         return new LoadGenerator(fixture, segmentIds, bytesPerSecond);
     }
 
-    private static void assertGrowthBelow(double maxRatio, String name, List<Sample> samples, ToLongFunction<Sample> metric) {
+    private static void assertGrowthBelow(
+            double maxRatio, String name, List<Sample> samples, ToLongFunction<Sample> metric) {
         List<Long> sums = Lists.partition(samples, SAMPLES_PER_YEAR / 3).stream()
                 .map(period -> period.stream().mapToLong(metric).sum())
                 .toList();
-        assertThat((double) sums.getLast() / sums.get(sums.size() - 2)).as("growth of %s", name).isLessThan(maxRatio);
+        assertThat((double) sums.getLast() / sums.get(sums.size() - 2))
+                .as("growth of %s", name)
+                .isLessThan(maxRatio);
     }
 }

@@ -162,8 +162,10 @@ public sealed class MetadataView permits MetadataBatch {
 
     /** Returns the earliest due time of the segment's entries in the retention queue. */
     public long findRetentionDueTimeMillis(long segmentId) {
-        return Stream.concat(Stream.of(RetentionRow.IMMEDIATELY), getRetentionTimes(List.of(segmentId)).getFirst().stream())
-                .filter(timeMillis -> rows.get(new RetentionRow(timeMillis, segmentId).encodeKey()).isPresent())
+        return Stream.concat(
+                        Stream.of(RetentionRow.IMMEDIATELY), getRetentionTimes(List.of(segmentId)).getFirst().stream())
+                .filter(timeMillis -> rows.get(new RetentionRow(timeMillis, segmentId).encodeKey())
+                        .isPresent())
                 .findFirst()
                 .orElse(RetentionRow.NEVER);
     }

@@ -1,9 +1,9 @@
 package io.epochstore.core.tools.fsck;
 
-import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
 import com.google.common.collect.Lists;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
 import io.epochstore.core.tools.inspect.ChunkVerifier;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.ContainerInspector.Version;
@@ -46,14 +46,18 @@ record CheckContext(
         return verifyAll(MAX_CONCURRENT_OBJECTS, items, verifier, isReferenced);
     }
 
-    <T> boolean verifyAll(int concurrency, List<T> items, ToLongFunction<T> verifier, BiPredicate<Version, T> isReferenced) {
+    <T> boolean verifyAll(
+            int concurrency, List<T> items, ToLongFunction<T> verifier, BiPredicate<Version, T> isReferenced) {
         findings.addToTotal(Total.CHECKED_OBJECTS, items.size());
         List<Failure<T>> failures = new ArrayList<>();
         try {
             // The rereads of all failed items share one timeout.
             return inspector.getStore().rereadOnFailure(() -> {
-                List<Failure<T>> remaining = findFailures(concurrency, 
-                        failures.isEmpty() ? items : Lists.transform(failures, Failure::item), verifier, isReferenced);
+                List<Failure<T>> remaining = findFailures(
+                        concurrency,
+                        failures.isEmpty() ? items : Lists.transform(failures, Failure::item),
+                        verifier,
+                        isReferenced);
                 failures.clear();
                 failures.addAll(remaining);
                 if (!failures.isEmpty()) {
@@ -85,8 +89,11 @@ record CheckContext(
         return fraction >= 1 || (fraction > 0 && environment.random().nextDouble() < fraction);
     }
 
-    private <T> List<Failure<T>> findFailures(int concurrency, List<T> items, ToLongFunction<T> verifier, BiPredicate<Version, T> isReferenced) {
-        List<Failure<T>> failures = Parallel.map(environment.scheduler(), "fsck-object", concurrency, items, item -> tryVerify(item, verifier)).stream()
+    private <T> List<Failure<T>> findFailures(
+            int concurrency, List<T> items, ToLongFunction<T> verifier, BiPredicate<Version, T> isReferenced) {
+        List<Failure<T>> failures = Parallel.map(
+                        environment.scheduler(), "fsck-object", concurrency, items, item -> tryVerify(item, verifier))
+                .stream()
                 .flatMap(Optional::stream)
                 .toList();
         if (failures.stream().anyMatch(failure -> failure.exception().isMissing())) {

@@ -36,12 +36,16 @@ record ContainerCheck(CheckContext context, boolean findsLeaks, Consumer<List<Fs
         new PackCheck(context).verifyPacks();
         new ScheduleCheck(context).verifySegments();
         context.inspector()
-                .runQuery(version -> version.metadata().scanQuarantine().filter(row -> !row.permanent()).toList())
+                .runQuery(version -> version.metadata()
+                        .scanQuarantine()
+                        .filter(row -> !row.permanent())
+                        .toList())
                 .forEach(findings::addQuarantinedObject);
         new ListingCheck(context).verifyMarks();
 
         findings.addToTotal(Total.SEGMENTS, segments.size());
-        segments.forEach(segment -> findings.addToTotal(Total.RETAINED_BYTES, segment.length() - segment.startOffset()));
+        segments.forEach(
+                segment -> findings.addToTotal(Total.RETAINED_BYTES, segment.length() - segment.startOffset()));
         findings.saveCheckpoint(Position.atStartOf(Phase.EXTENTS));
         onSegments.accept(segments);
         return segments;

@@ -1,7 +1,5 @@
 package io.epochstore.core.tools.fsck;
 
-import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
-import org.jspecify.annotations.Nullable;
 import static io.epochstore.core.tools.fsck.CheckContext.PAGE_SIZE;
 
 import com.google.common.math.LongMath;
@@ -13,12 +11,14 @@ import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.RangeReader;
 import io.epochstore.core.tools.inspect.StoredRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that extents cover each segment without a gap or overlap, and verifies the segment chunks that they reference. */
 final class ExtentCheck {
@@ -66,7 +66,8 @@ final class ExtentCheck {
     private void verifyPages(long segmentId, long startOffset, List<Damage.DamagedRange> losses) {
         Optional<Page> next = readPage(
                 segmentId,
-                startOffset > 0 || context.drawSample(context.options().historyRowFraction()) ? startOffset
+                startOffset > 0 || context.drawSample(context.options().historyRowFraction())
+                        ? startOffset
                         : inspector.runQuery(version -> findLastHistoryOffset(version.metadata(), segmentId)));
         while (next.isPresent()) {
             Page page = next.get();
@@ -184,11 +185,16 @@ final class ExtentCheck {
         List<ExtentRow> payloads = new ArrayList<>();
         List<ExtentRow> footers = new ArrayList<>();
         for (ExtentRow extent : pendingChunks) {
-            boolean includePayload = extent.isInLog() || context.drawSample(extent.chunk(), context.options().payloadFraction());
+            boolean includePayload = extent.isInLog()
+                    || context.drawSample(extent.chunk(), context.options().payloadFraction());
             (includePayload ? payloads : footers).add(extent);
         }
         context.verifyAll(payloads, extent -> verifyExtent(extent, true), ExtentCheck::isReferenced);
-        context.verifyAll(CheckContext.MAX_CONCURRENT_PROBES, footers, extent -> verifyExtent(extent, false), ExtentCheck::isReferenced);
+        context.verifyAll(
+                CheckContext.MAX_CONCURRENT_PROBES,
+                footers,
+                extent -> verifyExtent(extent, false),
+                ExtentCheck::isReferenced);
         pendingChunks.clear();
         pendingRowCount = 0;
     }

@@ -1,10 +1,10 @@
 package io.epochstore.core.tools.fsck;
 
-import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
-import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
 import com.google.common.collect.Maps;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.metadata.QuarantineRow;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -40,7 +40,9 @@ final class Findings {
     void addAll(FsckCheckpoint other) {
         other.totals().forEach(this::addToTotal);
         for (Problem.Type type : Problem.Type.values()) {
-            List<Problem> listed = other.problems().stream().filter(problem -> problem.type() == type).toList();
+            List<Problem> listed = other.problems().stream()
+                    .filter(problem -> problem.type() == type)
+                    .toList();
             listed.forEach(this::addProblem);
             getCounter(problemCounts, type).addAndGet(other.problemCounts().getOrDefault(type, 0L) - listed.size());
         }
@@ -139,7 +141,7 @@ final class Findings {
                         .sorted(Comparator.comparing(Problem::type).thenComparing(Problem::subject))
                         .toList(),
                 getTotal(Total.SEGMENTS),
- segments);
+                segments);
     }
 
     private long countProblems(Problem.Type type) {

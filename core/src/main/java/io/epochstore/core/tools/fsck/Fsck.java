@@ -1,14 +1,7 @@
 package io.epochstore.core.tools.fsck;
 
-import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
-import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
-import io.epochstore.core.tools.fsck.FsckCheckpoint.Phase;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
-import java.util.function.BiConsumer;
 import static com.google.common.base.Preconditions.checkState;
+
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
@@ -16,14 +9,22 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Phase;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
 import io.epochstore.core.tools.inspect.ChunkVerifier;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -70,9 +71,12 @@ public final class Fsck {
 
     /** Checks every container. Blocks. Damage in one container does not stop the check of the others. */
     public FsckReport run() {
-        addContainers(IntStream.range(0, cluster.containerCount()).mapToObj(FsckCheckpoint::createInitial).toList());
+        addContainers(IntStream.range(0, cluster.containerCount())
+                .mapToObj(FsckCheckpoint::createInitial)
+                .toList());
         Map<Integer, List<FsckReport.Segment>> segments = new ConcurrentSkipListMap<>();
-        return checkContainers(segments::put).buildReport(segments.values().stream().flatMap(List::stream).toList());
+        return checkContainers(segments::put)
+                .buildReport(segments.values().stream().flatMap(List::stream).toList());
     }
 
     /** Like {@link #run}, but continues the checks of {@code checkpoints}, and only counts their segments. */
@@ -110,7 +114,9 @@ public final class Fsck {
     }
 
     private long sumTotal(Total total) {
-        return containers.stream().mapToLong(findings -> findings.getTotal(total)).sum();
+        return containers.stream()
+                .mapToLong(findings -> findings.getTotal(total))
+                .sum();
     }
 
     private void addContainers(List<FsckCheckpoint> checkpoints) {
@@ -124,7 +130,9 @@ public final class Fsck {
                 environment.scheduler(),
                 "fsck-container",
                 MAX_CONCURRENT_CONTAINERS,
-                containers.stream().filter(findings -> findings.getPosition().phase() != Phase.FINISHED).toList(),
+                containers.stream()
+                        .filter(findings -> findings.getPosition().phase() != Phase.FINISHED)
+                        .toList(),
                 findings -> checkContainer(
                         findings,
                         Set.of(),
@@ -136,9 +144,13 @@ public final class Fsck {
     }
 
     private void checkContainer(
-            Findings findings, Set<ChunkKey> requiredKeys, boolean findsLeaks, Consumer<List<FsckReport.Segment>> onSegments) {
+            Findings findings,
+            Set<ChunkKey> requiredKeys,
+            boolean findsLeaks,
+            Consumer<List<FsckReport.Segment>> onSegments) {
         int containerId = findings.getCheckpoint().containerId();
-        var store = new ContainerStore(objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
+        var store = new ContainerStore(
+                objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
         boolean complete = false;
         try {
             var inspector = new ContainerInspector(store, environment, cache);

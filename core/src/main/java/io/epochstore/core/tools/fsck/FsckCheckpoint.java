@@ -29,7 +29,12 @@ public record FsckCheckpoint(
      * @param segmentId with {@code offset}, the next extent in {@link Phase#EXTENTS}
      * @param epoch with {@code listCursor}, the next page in {@link Phase#LISTING}
      */
-    public record Position(Phase phase, long segmentId, long offset, long epoch, @Nullable String listCursor) {
+    public record Position(
+            Phase phase,
+            long segmentId,
+            long offset,
+            long epoch,
+            @Nullable String listCursor) {
         static Position atStartOf(Phase phase) {
             return new Position(phase, 0, 0, 0, null);
         }

@@ -1,8 +1,5 @@
 package io.epochstore.core.tools.fsck;
 
-import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -13,6 +10,7 @@ import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.GarbageRow;
 import io.epochstore.core.maintenance.audit.KeyClassifier;
 import io.epochstore.core.maintenance.audit.KeyStatus;
+import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.objectstore.ListPage;
@@ -20,9 +18,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds leaked and unknown objects, and marks on chunks that are still referenced.
@@ -64,7 +63,8 @@ final class ListingCheck {
         long firstEpoch = context.options().firstEpoch();
         // A check of all epochs is a single listing, which also finds the keys outside every epoch.
         boolean allEpochs = firstEpoch == Format.FIRST_EPOCH;
-        long lastEpoch = allEpochs ? firstEpoch : inspector.getVersion().journal().epoch();
+        long lastEpoch =
+                allEpochs ? firstEpoch : inspector.getVersion().journal().epoch();
         for (long epoch = Math.max(firstEpoch, start.epoch()); epoch <= lastEpoch; epoch++) {
             String prefix = allEpochs
                     ? ChunkKey.formatContainerPrefix(store.containerId())
@@ -100,7 +100,9 @@ final class ListingCheck {
     }
 
     private CompletableFuture<ListPage> startListing(String prefix, @Nullable String cursor) {
-        return context.environment().scheduler().fork("fsck-list", () -> store.objects().list(prefix, cursor));
+        return context.environment()
+                .scheduler()
+                .fork("fsck-list", () -> store.objects().list(prefix, cursor));
     }
 
     private void checkPage(ListPage page) {

@@ -47,9 +47,9 @@ final class LogReplayCheck {
                 putSegment(segmentId, create.name(), 0, 0);
             } else {
                 findings.addProblem(
-                                Problem.Type.CORRUPT,
-                                key.format(),
-                                "it changes segment " + segmentId + ", which does not exist");
+                        Problem.Type.CORRUPT,
+                        key.format(),
+                        "it changes segment " + segmentId + ", which does not exist");
             }
             return;
         }
@@ -65,9 +65,7 @@ final class LogReplayCheck {
             case LogOperation.DeleteSegment _ -> segments.remove(segmentId);
             case LogOperation.CreateSegment _ ->
                 findings.addProblem(
-                                Problem.Type.CORRUPT,
-                                key.format(),
-                                "it creates segment " + segmentId + ", which exists");
+                        Problem.Type.CORRUPT, key.format(), "it creates segment " + segmentId + ", which exists");
             case LogOperation.OpenWriter _,
                     LogOperation.RemoveWriter _,
                     LogOperation.SealSegment _,

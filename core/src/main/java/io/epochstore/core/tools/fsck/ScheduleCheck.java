@@ -29,17 +29,22 @@ record ScheduleCheck(CheckContext context) {
     private Page checkPage(long firstSegmentId) {
         return context.inspector().runQuery(version -> {
             MetadataView rows = version.metadata();
-            List<SegmentRow> segments = rows.scanSegments(firstSegmentId).limit(CheckContext.PAGE_SIZE).toList();
+            List<SegmentRow> segments = rows.scanSegments(firstSegmentId)
+                    .limit(CheckContext.PAGE_SIZE)
+                    .toList();
             long backfillEndId = rows.getCounter(Counter.RETENTION_BACKFILL);
             List<Problem> problems = new ArrayList<>();
             for (SegmentRow segment : segments) {
                 long segmentId = segment.segmentId();
                 if ((segment.isDeleted() || hasTruncatedExtent(rows, segment)) && !rows.hasPendingMark(segmentId)) {
-                    problems.add(createProblem(segmentId, "it is deleted or has truncated extents, but no pending mark"));
+                    problems.add(
+                            createProblem(segmentId, "it is deleted or has truncated extents, but no pending mark"));
                 }
                 if (segmentId < backfillEndId
-                        && rows.findRetentionDueTimeMillis(segmentId) > new RetentionLimits(rows, segment).findDueTimeMillis()) {
-                    problems.add(createProblem(segmentId, "the retention queue has no entry that is due by its next truncation"));
+                        && rows.findRetentionDueTimeMillis(segmentId)
+                                > new RetentionLimits(rows, segment).findDueTimeMillis()) {
+                    problems.add(createProblem(
+                            segmentId, "the retention queue has no entry that is due by its next truncation"));
                 }
             }
             return new Page(segments, problems);
