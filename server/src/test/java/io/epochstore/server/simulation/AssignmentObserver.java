@@ -82,6 +82,12 @@ final class AssignmentObserver {
         getLiveMembers().forEach(failedMembers::remove);
         for (int containerId = 0; containerId < previous.getContainersCount(); containerId++) {
             ContainerEntry entry = previous.getContainers(containerId);
+            if (isUnfinishedCopy(assignment.getContainers(containerId), entry)
+                    && assignment.getWriteCount() < previous.getWriteCount()) {
+                // The owner keeps serving, so the next write is still compared with its entry.
+                assignment =
+                        assignment.toBuilder().setContainers(containerId, entry).build();
+            }
             long owner = assignment.getContainers(containerId).getOwner();
             if (entry.getOwner() != 0 && owner != entry.getOwner() && owner != entry.getTarget()) {
                 failedMembers.add(entry.getOwner());
@@ -89,6 +95,11 @@ final class AssignmentObserver {
         }
         failedMembers.forEach(member -> history.addEvent(new Failover(getHost(member), simulation.getElapsedTime())));
         LOG.info("{}", this);
+    }
+
+    /** Returns whether {@code restored} shows the handoff that led to {@code entry}. */
+    private static boolean isUnfinishedCopy(ContainerEntry restored, ContainerEntry entry) {
+        return restored.getTarget() == entry.getOwner() && restored.getEpoch() < entry.getEpoch();
     }
 
     @Override
