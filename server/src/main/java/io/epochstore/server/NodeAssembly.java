@@ -108,7 +108,7 @@ public final class NodeAssembly {
                 platform.peerChannels()::openChannel);
         var segmentService = new SegmentService(
                 router,
-                containers.getMemoryPool(),
+                
                 containers.getAppendBudget(),
                 allocator,
                 platform.flushExecutor(),

@@ -43,8 +43,8 @@ import org.junit.jupiter.api.io.TempDir;
 class StalledReaderTest {
     private static final int SEGMENT_BYTES = 4 << 20;
     private static final String CONTAINER_READ_BYTES = "epochstore_container_read_bytes_total\\{.*}";
-    private static final String SUBSCRIPTION_EVICTIONS =
-            "epochstore_client_memory_evictions_total\\{.*subscriptions.*}";
+    private static final String DELIVERY_EVICTIONS =
+            "epochstore_client_memory_evictions_total\\{.*deliveries.*}";
     private static final UnpooledByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(true);
 
     private static TestCluster cluster;
@@ -100,22 +100,23 @@ class StalledReaderTest {
 
     @Test
     void subscriptionEvictsAFinishedCallThatHoldsTheBudget() {
-        // 21 responses of 4 MiB fill the budget up to its reserve.
+        long initialEvictionCount = sumMetric(DELIVERY_EVICTIONS);
+ // 42 responses of 4 MiB fill the budget up to its reserve.
         List<StalledCall> finished =
-                Stream.generate(() -> startSubscription(0)).limit(21).toList();
+                Stream.generate(() -> startSubscription(0)).limit(42).toList();
         for (StalledCall stalled : finished) {
             stalled.responding().join();
             stalled.call().halfClose();
         }
 
         startSubscription(SEGMENT_BYTES - 1).responding().join();
-        assertThat(sumMetric(SUBSCRIPTION_EVICTIONS))
+        assertThat(sumMetric(DELIVERY_EVICTIONS) - initialEvictionCount)
                 .as("evictions for one byte")
                 .isZero();
 
         long initialBytes = sumMetric(CONTAINER_READ_BYTES);
         startSubscription(1).responding().join();
-        assertThat(sumMetric(SUBSCRIPTION_EVICTIONS)).isOne();
+        assertThat(sumMetric(DELIVERY_EVICTIONS) - initialEvictionCount).isOne();
         assertThat(sumMetric(CONTAINER_READ_BYTES) - initialBytes)
                 .as("bytes of the refused attempt and of the one after the eviction")
                 .isLessThan(2L * SEGMENT_BYTES);

@@ -16,40 +16,43 @@ public final class ContainerOptions {
     /** A budget must hold the largest chunk. */
     private static final long MIN_BUDGET_BYTES = 128 << 20;
 
+    private final MemorySettings derived = MemorySettings.derive(
+            PlatformDependent.maxDirectMemory(), Runtime.getRuntime().maxMemory());
+
     @Option(
             names = "--append-memory",
             paramLabel = "SIZE",
             converter = Quantities.SizeConverter.class,
             description = "Direct memory for appends, from arrival to checkpoint.")
-    private long appendBytes = MemorySettings.DEFAULT.appendBytes();
+    private long appendBytes = Math.max(MIN_BUDGET_BYTES, derived.appendBytes());
 
     @Option(
             names = "--recovery-memory",
             paramLabel = "SIZE",
             converter = Quantities.SizeConverter.class,
             description = "Direct memory for the log that takeovers inherit.")
-    private long recoveryBytes = MemorySettings.DEFAULT.recoveryBytes();
+    private long recoveryBytes = Math.max(MIN_BUDGET_BYTES, derived.recoveryBytes());
 
     @Option(
             names = "--read-memory",
             paramLabel = "SIZE",
             converter = Quantities.SizeConverter.class,
             description = "Direct memory for read-ahead.")
-    private long readBytes = MemorySettings.DEFAULT.readBytes();
+    private long readBytes = Math.max(MIN_BUDGET_BYTES, derived.readBytes());
 
     @Option(
             names = "--compaction-memory",
             paramLabel = "SIZE",
             converter = Quantities.SizeConverter.class,
             description = "Direct memory for compaction.")
-    private long compactionBytes = MemorySettings.DEFAULT.compactionBytes();
+    private long compactionBytes = Math.max(MIN_BUDGET_BYTES, derived.compactionBytes());
 
     @Option(
             names = "--metadata-cache-memory",
             paramLabel = "SIZE",
             converter = Quantities.SizeConverter.class,
             description = "Heap for cached table blocks.")
-    private long blockCacheBytes = MemorySettings.DEFAULT.blockCacheBytes();
+    private long blockCacheBytes = derived.blockCacheBytes();
 
     // A fixed interval gives every container the same latency and request rate. It is off because the adaptive one
     // has a lower 99th percentile for the same PUTs. Set it for another trade-off. See journal/commit-latency.md.
@@ -79,9 +82,9 @@ public final class ContainerOptions {
                         readBytes,
                         compactionBytes,
                         blockCacheBytes,
-                        heapBytes / 8,
-                        heapBytes / 5,
-                        heapBytes / 8))
+                        derived.rowCacheBytes(),
+                        derived.tableWriteBytes(),
+                        derived.takeoverBytes()))
                 .withCommit(CommitSettings.DEFAULT.withPolicy(
                         commitInterval == null ? CommitPolicy.ADAPTIVE : CommitPolicy.ofFixedInterval(commitInterval)));
     }

@@ -2,6 +2,8 @@ package io.epochstore.core.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
@@ -42,6 +44,19 @@ public final class MemoryPool {
         checkArgument(capacityBytes > 0, "capacityBytes %s is not positive", capacityBytes);
         this.shareBytes = capacityBytes / SHARE_COUNT;
         this.allocatedBytes = allocatedBytes;
+    }
+
+    /** Creates a pool of what {@code allocator} holds. An allocator without metrics leaves it with the charges alone. */
+    public static MemoryPool ofAllocator(long capacityBytes, ByteBufAllocator allocator) {
+        return new MemoryPool(
+                capacityBytes,
+                allocator instanceof ByteBufAllocatorMetricProvider provider
+                        ? provider.metric()::usedDirectMemory
+                        : () -> 0);
+    }
+
+    public long getCapacityBytes() {
+        return shareBytes * SHARE_COUNT;
     }
 
     /** Adds a budget of at most {@code capacityBytes}, which lives as long as the pool. */

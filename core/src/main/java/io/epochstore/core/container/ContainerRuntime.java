@@ -34,7 +34,7 @@ import java.util.concurrent.CompletableFuture;
 /** The entry point of the module: owns a node's budgets and block cache, and creates its containers. */
 public final class ContainerRuntime implements ContainerFactory {
     private final NodeResources node;
-    private final MemoryPool memoryPool;
+    
     private final int containerCount;
 
     /** Creates the runtime of a cluster whose only bucket is {@code store}. */
@@ -62,12 +62,7 @@ public final class ContainerRuntime implements ContainerFactory {
             ContainerConfig config) {
         MemorySettings memory = config.memory();
         this.containerCount = cluster.containerCount();
-        // An allocator without metrics leaves the pool with the charges alone.
-        this.memoryPool = new MemoryPool(
-                memory.poolBytes(),
-                allocator instanceof ByteBufAllocatorMetricProvider provider
-                        ? provider.metric()::usedDirectMemory
-                        : () -> 0);
+        MemoryPool memoryPool = MemoryPool.ofAllocator(memory.poolBytes(), allocator);
         var compactionMemory = new CompactionMemory(memoryPool, memory.appendBytes(), memory.compactionBytes());
         this.node = new NodeResources(
                 environment,
@@ -122,10 +117,6 @@ public final class ContainerRuntime implements ContainerFactory {
         return node.takeoverBudget().getUsage();
     }
 
-    /** Returns the pool, to which the node adds the budgets of its network buffers. */
-    public MemoryPool getMemoryPool() {
-        return memoryPool;
-    }
 
     @Override
     public MemoryBudget getAppendBudget() {

@@ -1,17 +1,21 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.api.HeapShare;
+
 /**
- * The node-wide memory limits. The budgets for direct memory share one pool, which may be smaller than their sum.
+ * The node-wide memory limits. {@link #derive} computes all of them from the JVM's two sizes.
+ *
+ * <p>The budgets for direct memory share one pool, which bounds their sum. Those for the heap are disjoint {@link HeapShare}s.
  *
  * @param poolBytes all direct memory
  * @param appendBytes requests and log chunks, from arrival to checkpoint
  * @param recoveryBytes inherited log chunks that checkpoints read back
- * @param readBytes the read-ahead of range reads and tail catch-ups
+ * @param readBytes the read-ahead of range reads and catch-ups, and the pages that they share
  * @param compactionBytes the inputs of compactions
- * @param blockCacheBytes table blocks, on the heap
- * @param rowCacheBytes the segment, name and writer rows that mutations have used, on the heap
- * @param tableWriteBytes the rows and table chunks of publications and merges, on the heap
- * @param takeoverBytes takeovers, and the headers of inherited logs until their checkpoint, on the heap
+ * @param blockCacheBytes table blocks, which the collector discards when the budgets need their part of the heap
+ * @param rowCacheBytes see {@link HeapShare#ROWS}
+ * @param tableWriteBytes see {@link HeapShare#TABLE_WRITES}
+ * @param takeoverBytes see {@link HeapShare#TAKEOVERS}
  */
 public record MemorySettings(
         long poolBytes,
@@ -23,10 +27,12 @@ public record MemorySettings(
         long rowCacheBytes,
         long tableWriteBytes,
         long takeoverBytes) {
-    private static final long DEFAULT_TAKEOVER_BYTES = 64 << 20;
+    public static final long DEFAULT_POOL_BYTES = 1152 << 20;
+    public static final long DEFAULT_HEAP_BYTES = 512 << 20;
+    public static final MemorySettings DEFAULT = derive(DEFAULT_POOL_BYTES, DEFAULT_HEAP_BYTES);
 
-    public static final MemorySettings DEFAULT =
-            new MemorySettings(1152 << 20, 864 << 20, 128 << 20, 224 << 20, 192 << 20, 128 << 20, 64 << 20, 96 << 20);
+    /** What a mutation is charged for each byte of heap, less the append budget's overdraft. */
+    private static final double APPEND_BYTES_PER_HEAP_BYTE = 6.4;
 
     /** Creates settings with the default {@code takeoverBytes}. */
     public MemorySettings(
@@ -47,7 +53,22 @@ public record MemorySettings(
                 blockCacheBytes,
                 rowCacheBytes,
                 tableWriteBytes,
-                DEFAULT_TAKEOVER_BYTES);
+                HeapShare.TAKEOVERS.computeBytes(DEFAULT_HEAP_BYTES));
+    }
+
+    /** Returns the limits for {@code poolBytes} of direct memory and {@code heapBytes} of heap. */
+    public static MemorySettings derive(long poolBytes, long heapBytes) {
+        long maxAppendBytes = (long) (APPEND_BYTES_PER_HEAP_BYTE * HeapShare.MUTATIONS.computeBytes(heapBytes));
+        return new MemorySettings(
+                poolBytes,
+                /* appendBytes= */ Math.min(poolBytes * 3 / 4, maxAppendBytes),
+                /* recoveryBytes= */ poolBytes / 9,
+                /* readBytes= */ poolBytes * 7 / 36,
+                /* compactionBytes= */ poolBytes / 6,
+                /* blockCacheBytes= */ heapBytes / 4,
+                HeapShare.ROWS.computeBytes(heapBytes),
+                HeapShare.TABLE_WRITES.computeBytes(heapBytes),
+                HeapShare.TAKEOVERS.computeBytes(heapBytes));
     }
 
     public MemorySettings withAppendBytes(long newAppendBytes) {

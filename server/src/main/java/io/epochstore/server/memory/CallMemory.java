@@ -1,5 +1,6 @@
 package io.epochstore.server.memory;
 
+import io.epochstore.core.api.MemoryBudget.Urgency;
 import io.epochstore.server.memory.EvictingBudget.Account;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -61,22 +62,40 @@ public final class CallMemory {
         return true;
     }
 
-    /** Returns the error message for a refusal by {@link #tryAuthorize} or {@link #tryChargeState}. */
+    /** Returns the error message for a refusal by {@link #tryAuthorize}, {@link #tryChargeState} or {@link #tryChargeWork}. */
     public String describeRefusal() {
         return connection.getBudgets().calls().describeExhaustion();
     }
 
-    public Account openRequestAccount() {
-        return openAccount(connection.getBudgets().requests());
+    /**
+     * Charges work that waits for the store even after the call has ended, so that the limits on calls do not bound it. Returns
+     * false if it is refused. Otherwise, the work ends with {@link #releaseWork}.
+     */
+    public boolean tryChargeWork(long bytes) {
+        return connection.getBudgets().calls().tryChargeUnevictable(tenant, bytes);
     }
 
+    public void releaseWork(long bytes) {
+        connection.getBudgets().calls().releaseUnevictable(tenant, bytes);
+    }
+
+    public Account openRequestAccount() {
+        return openAccount(connection.getBudgets().requests(), Urgency.CONTROL);
+    }
+
+    /** Returns an account for responses whose refusal ends the call. */
     public Account openResponseAccount() {
-        return openResponseAccount(connection.getBudgets().responses());
+        return openSendAccount(connection.getBudgets().responses(), Urgency.CONTROL);
+    }
+
+    /** Returns an account for segment data. */
+    public Account openDeliveryAccount() {
+        return openSendAccount(connection.getBudgets().deliveries(), Urgency.INTERACTIVE);
     }
 
     /** Returns an account that makes progress as the client receives. */
-    public Account openResponseAccount(EvictingBudget budget) {
-        Account account = openAccount(budget);
+    private Account openSendAccount(EvictingBudget budget, Urgency urgency) {
+ Account account = openAccount(budget, urgency);
         responseAccounts.add(account);
         return account;
     }
@@ -105,9 +124,9 @@ public final class CallMemory {
         return authorized ? connection.getCallAccount() : connection.getAnonymousAccount();
     }
 
-    private synchronized Account openAccount(EvictingBudget authorizedBudget) {
+    private synchronized Account openAccount(EvictingBudget authorizedBudget, Urgency urgency) {
         EvictingBudget budget =
                 authorized ? authorizedBudget : connection.getBudgets().anonymous();
-        return budget.openAccount(() -> evictor.accept(budget.describeExhaustion()));
+        return budget.openAccount(tenant, urgency, () -> evictor.accept(budget.describeExhaustion()));
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.server.memory;
 
+import io.epochstore.core.api.MemoryBudget.Urgency;
 import io.epochstore.server.memory.EvictingBudget.Account;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,8 +24,8 @@ public final class ConnectionMemory {
     /** {@code evictor} must start to close the connection, and must not lock. */
     public ConnectionMemory(ListenerBudgets budgets, Runnable evictor) {
         this.budgets = budgets;
-        this.anonymousAccount = budgets.anonymous().openAccount(evictor);
-        this.callAccount = budgets.calls().openAccount(evictor);
+        this.anonymousAccount = budgets.anonymous().openAccount(name, Urgency.CONTROL, evictor);
+        this.callAccount = budgets.calls().openAccount(name, Urgency.CONTROL, evictor);
     }
 
     /** Charges the connection itself. From its first authorized call, only the limit on connections bounds it. */

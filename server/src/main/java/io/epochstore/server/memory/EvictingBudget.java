@@ -1,6 +1,7 @@
 package io.epochstore.server.memory;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.api.MemoryBudget.Urgency;
 import io.epochstore.server.metrics.LogRateLimiter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node-wide budget for memory whose release depends on clients. Thread-safe.
  *
- * <p>A charge that does not fit evicts the largest stalled accounts. It is refused only if none is stalled, or if its own
+ * <p>A charge that does not fit the budget or its tenant's share evicts the largest stalled accounts. It is refused only if none is stalled, or if its own
  * account is the largest of them. Large accounts leave a reserve free, so that small calls need not wait for a stall timeout.
  */
 public final class EvictingBudget {
@@ -52,8 +53,18 @@ public final class EvictingBudget {
     }
 
     /** {@code evictor} must start to free the account's memory. It runs in another account's charge, so it must not lock. */
-    public Account openAccount(Runnable evictor) {
-        return new Account(evictor);
+    public Account openAccount(String tenant, Urgency urgency, Runnable evictor) {
+        return new Account(tenant, urgency, evictor);
+    }
+
+    /** Charges memory that no eviction can free. It evicts nothing either, and leaves room for large accounts. */
+    synchronized boolean tryChargeUnevictable(String tenant, long bytes) {
+        return memory.getUsedBytes() + bytes <= memory.getCapacityBytes() * 4 / 5
+                && memory.tryAcquire(tenant, bytes, Urgency.SPECULATIVE);
+    }
+
+    void releaseUnevictable(String tenant, long bytes) {
+        memory.release(tenant, bytes);
     }
 
     /** Returns the error message for an eviction or a refusal. */
@@ -80,8 +91,11 @@ public final class EvictingBudget {
     /** Returns the usage of the budget up to which an account may grow to {@code accountBytes}. */
     private long computeLimitBytes(long accountBytes) {
         long capacityBytes = memory.getCapacityBytes();
-        boolean small = accountBytes <= capacityBytes / SMALL_ACCOUNT_DIVISOR;
-        return small ? capacityBytes : capacityBytes - capacityBytes / RESERVE_DIVISOR;
+        return isSmall(accountBytes) ? capacityBytes : capacityBytes - capacityBytes / RESERVE_DIVISOR;
+    }
+
+    private boolean isSmall(long accountBytes) {
+        return accountBytes <= memory.getCapacityBytes() / SMALL_ACCOUNT_DIVISOR;
     }
 
     /** Sizes are compared by their power of two, so that of similar accounts the one that stalled first is selected. */
@@ -101,13 +115,17 @@ public final class EvictingBudget {
 
     /** The part of the budget that one connection or call holds. */
     public final class Account {
+        private final String tenant;
+        private final Urgency urgency;
         private final Runnable evictor;
         private volatile long chargedBytes;
         private long progressNanos;
         private long transferredBytes;
         private boolean closed;
 
-        private Account(Runnable evictor) {
+        private Account(String tenant, Urgency urgency, Runnable evictor) {
+            this.tenant = tenant;
+            this.urgency = urgency;
             this.evictor = evictor;
         }
 
@@ -178,7 +196,7 @@ public final class EvictingBudget {
             }
             // This resumes the waiters of the whole pool, so the monitor must not be held.
             if (releasedBytes > 0) {
-                memory.release(releasedBytes);
+                memory.release(tenant, releasedBytes);
             }
         }
 
@@ -195,7 +213,8 @@ public final class EvictingBudget {
         }
 
         private boolean tryAcquire(long bytes, long limitBytes) {
-            if (memory.getUsedBytes() + bytes > limitBytes || !memory.tryAcquire(bytes, 0)) {
+            if (memory.getUsedBytes() + bytes > limitBytes
+                    || !memory.tryAcquire(tenant, bytes, isSmall(chargedBytes + bytes) ? urgency : Urgency.BULK)) {
                 return false;
             }
             if (chargedBytes == 0) {

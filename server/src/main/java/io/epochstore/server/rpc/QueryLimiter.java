@@ -2,33 +2,35 @@ package io.epochstore.server.rpc;
 
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.listener.CallControl;
+import io.epochstore.server.memory.CallMemory;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
-/**
- * Bounds the heap of a node's unary queries. A query waits for the store even after its client has cancelled it, so the
- * limit on open streams does not bound them during an outage. Thread-safe.
- */
+/** Charges unary queries to the budget for calls. */
 final class QueryLimiter {
-    /** A permit stands for about 4 KB: the task and call of a query, or {@link #SEGMENTS_PER_PERMIT} results. */
-    static final int PERMIT_COUNT = 8192;
+    /** The task of a query. */
+    private static final int QUERY_BYTES = 4 << 10;
 
-    private static final int SEGMENTS_PER_PERMIT = 16;
+    private static final int RESULT_BYTES = 256;
 
-    private final Semaphore permits = new Semaphore(PERMIT_COUNT);
+    private QueryLimiter() {}
 
     /** Starts {@code query}, whose result has up to {@code segmentCount} segments, or throws {@code OVERLOADED}. */
-    <T> CompletableFuture<T> startQuery(int segmentCount, Supplier<CompletableFuture<T>> query) {
-        int permitCount = Math.ceilDiv(segmentCount, SEGMENTS_PER_PERMIT);
-        if (!permits.tryAcquire(permitCount)) {
-            throw new RequestException(
-                    ErrorReason.OVERLOADED, "the node is at its limit of " + PERMIT_COUNT + " queries in progress");
+    static <T> CompletableFuture<T> startQuery(int segmentCount, Supplier<CompletableFuture<T>> query) {
+        return startQuery(CallControl.getCurrent().getMemory(), segmentCount, query);
+    }
+
+    static <T> CompletableFuture<T> startQuery(
+            CallMemory memory, int segmentCount, Supplier<CompletableFuture<T>> query) {
+        long bytes = QUERY_BYTES + (long) Math.max(0, segmentCount) * RESULT_BYTES;
+        if (!memory.tryChargeWork(bytes)) {
+            throw new RequestException(ErrorReason.OVERLOADED, memory.describeRefusal());
         }
         try {
-            return query.get().whenComplete((_, _) -> permits.release(permitCount));
+            return query.get().whenComplete((_, _) -> memory.releaseWork(bytes));
         } catch (RuntimeException failure) {
-            permits.release(permitCount);
+            memory.releaseWork(bytes);
             throw failure;
         }
     }

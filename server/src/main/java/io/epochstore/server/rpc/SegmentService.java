@@ -60,8 +60,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     private final RequestRouter router;
     private final List<FrameMethod> frameMethods;
-    private final QueryLimiter queries = new QueryLimiter();
-    private final MemoryBudget openReplyBudget = OpenWriterCall.createReplyBudget();
+    
 
     /** The methods that carry segment data, which replace the generated ones. */
     private final ImmutableList<ServerMethodDefinition<?, ?>> payloadMethods;
@@ -69,7 +68,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     /** {@code directAppendListener} runs for each append request that no other node has forwarded. */
     public SegmentService(
             RequestRouter router,
-            MemoryPool memoryPool,
+            
             MemoryBudget appendBudget,
             ByteBufAllocator allocator,
             Executor flushExecutor,
@@ -77,7 +76,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
             Runnable directAppendListener) {
         this.router = router;
         var append = new AppendMethod(router, appendBudget, allocator, flushExecutor, directAppendListener);
-        var reads = new ReadMethods(router, memoryPool, scheduler);
+        var reads = new ReadMethods(router,  scheduler);
         this.payloadMethods = ImmutableList.<ServerMethodDefinition<?, ?>>builder()
                 .add(append.createDefinition())
                 .addAll(reads.createDefinitions())
@@ -119,13 +118,13 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
             long segmentId = request.getSegmentId();
             respondWithSegment(
                     getContainerOfSegment(segmentId),
-                    container -> queries.startQuery(1, () -> container.getSegmentInfo(segmentId)),
+                    container -> QueryLimiter.startQuery(1, () -> container.getSegmentInfo(segmentId)),
                     responses);
         } else {
             String name = request.getName();
             respondWithSegment(
                     router.getContainerOfName(name),
-                    container -> queries.startQuery(1, () -> container.getSegmentInfo(name)),
+                    container -> QueryLimiter.startQuery(1, () -> container.getSegmentInfo(name)),
                     responses);
         }
     }
@@ -169,7 +168,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     public void findOffset(FindOffsetRequest request, StreamObserver<FindOffsetResponse> responses) {
         serveUnaryCall(
                 getContainerOfSegment(request.getSegmentId()),
-                container -> queries.startQuery(
+                container -> QueryLimiter.startQuery(
                         1, () -> container.findOffset(request.getSegmentId(), request.getTimeMillis())),
                 offset -> FindOffsetResponse.newBuilder().setOffset(offset).build(),
                 error -> FindOffsetResponse.newBuilder().setError(error).build(),
@@ -191,7 +190,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void openWriter(OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
-        OpenWriterCall.startCall(router.restrictToCaller(), openReplyBudget, request, responses);
+        OpenWriterCall.startCall(router.restrictToCaller(),  request, responses);
     }
 
     @Override
@@ -246,7 +245,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                     ErrorReason.INVALID_ARGUMENT,
                     "page_size " + pageSize + " is outside the range 1 to " + ProtocolLimits.MAX_LIST_PAGE_SIZE);
         }
-        return queries.startQuery(
+        return QueryLimiter.startQuery(
                 pageSize, () -> container.listSegments(request.getNamePrefix(), request.getStartAfterName(), pageSize));
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.api.MemoryBudget.Urgency;
 import io.epochstore.server.memory.EvictingBudget.Account;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +41,17 @@ class EvictingBudgetTest {
     }
 
     @Test
+    void manySmallAccountsOfOneTenantLeaveRoomForAnother() {
+        int accountCount = 0;
+        while (openAccount("heavy", 0).tryCharge(32)) {
+            accountCount++;
+        }
+
+        assertThat(accountCount).isEqualTo(252);
+        assertThat(openAccount("light", 0).tryCharge(32)).isTrue();
+    }
+
+    @Test
     void singleBytesAreNoProgress() {
         Account slow = openAccount("slow", 7000);
         for (int step = 0; step < 10; step++) {
@@ -57,7 +69,7 @@ class EvictingBudgetTest {
     void smallAccountsUseTheReserveUpToTheCapacity() {
         assertThat(openAccount("large", 7168).tryCharge(1)).isFalse();
         for (int index = 0; index < 32; index++) {
-            openAccount("small", 32);
+            openAccount("small" + index, 32);
         }
 
         assertThat(openAccount("next", 0).tryCharge(1)).isFalse();
@@ -107,7 +119,7 @@ class EvictingBudgetTest {
 
     @CanIgnoreReturnValue
     private Account openAccount(String name, long chargedBytes) {
-        Account account = budget.openAccount(() -> evictedNames.add(name));
+        Account account = budget.openAccount(name, Urgency.CONTROL, () -> evictedNames.add(name));
         assertThat(account.tryCharge(chargedBytes)).isTrue();
         return account;
     }

@@ -5,30 +5,45 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.memory.CallMemory;
+import io.epochstore.server.memory.ConnectionMemory;
+import io.epochstore.server.memory.ListenerBudgets;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class QueryLimiterTest {
-    private final QueryLimiter limiter = new QueryLimiter();
+    /** The queries that fit 3/4 of the default budget of 80 MiB. */
+    private static final int MAX_QUERY_COUNT = 14_456;
+
+    private final ListenerBudgets budgets = ListenerBudgets.create(() -> 0);
+    private final CallMemory memory = openCall();
 
     @Test
     void refusesQueriesBeyondLimitUntilEarlierOnesEnd() {
         var outage = new CompletableFuture<String>();
-        for (int count = 1; count < QueryLimiter.PERMIT_COUNT; count++) {
-            assertThat(limiter.startQuery(1, () -> outage)).isNotDone();
+        for (int count = 1; count < MAX_QUERY_COUNT; count++) {
+            assertThat(QueryLimiter.startQuery(memory, 1, () -> outage)).isNotDone();
         }
 
         assertRefused(1000);
-        assertThat(limiter.startQuery(1, () -> outage)).isNotDone();
+        assertThat(QueryLimiter.startQuery(memory, 1, () -> outage)).isNotDone();
         assertRefused(1);
+        assertThat(QueryLimiter.startQuery(openCall(), 1, () -> outage))
+                .as("query of another tenant")
+                .isNotDone();
 
         outage.completeExceptionally(new IllegalStateException("the epoch has stopped"));
-        assertThat(limiter.startQuery(1000, () -> CompletableFuture.completedFuture("page")))
+        assertThat(QueryLimiter.startQuery(memory, 1000, () -> CompletableFuture.completedFuture("page")))
                 .isCompletedWithValue("page");
     }
 
+    private CallMemory openCall() {
+        return new ConnectionMemory(budgets, () -> {}).tryOpenCall(0, _ -> {}).orElseThrow();
+    }
+
     private void assertRefused(int segmentCount) {
-        assertThatThrownBy(() -> limiter.startQuery(segmentCount, () -> CompletableFuture.completedFuture("result"))
+        assertThatThrownBy(() -> QueryLimiter.startQuery(
+                                memory, segmentCount, () -> CompletableFuture.completedFuture("result"))
                         .join())
                 .isInstanceOfSatisfying(
                         RequestException.class,

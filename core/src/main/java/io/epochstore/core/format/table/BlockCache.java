@@ -2,6 +2,7 @@ package io.epochstore.core.format.table;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.epochstore.core.api.HeapShare;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.TableKey;
 import java.util.List;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Chunks are immutable and keys are never reused, so no entry is ever stale. Indexes have their own share of the
  * capacity, so that a long scan cannot evict them. This is Guava's cache and not Caffeine, whose eviction is randomized
  * and would break the replay of a simulation.
+ *
+ * <p>The cache, by default a quarter of the heap, has no {@link HeapShare}: its references are soft, so it yields to the budgets.
  */
 public final class BlockCache {
     private static final int BLOCK_OVERHEAD_BYTES = 160;
@@ -28,15 +31,18 @@ public final class BlockCache {
     private final MemoryBudget loadBudget;
 
     public BlockCache(long capacityBytes) {
-        loadBudget = MemoryBudget.createStandalone(Math.max(MIN_LOAD_BUDGET_BYTES, capacityBytes / 4));
+        loadBudget = MemoryBudget.createStandalone(
+                Math.max(MIN_LOAD_BUDGET_BYTES, HeapShare.TABLE_READS.computeBytes(4 * capacityBytes)));
         long indexCapacityBytes = capacityBytes / 4;
         indexes = CacheBuilder.newBuilder()
                 .maximumWeight(indexCapacityBytes)
                 .<TableKey, BlockIndex>weigher((_, index) -> index.estimateHeapBytes())
+                .softValues()
                 .build();
         blocks = CacheBuilder.newBuilder()
                 .maximumWeight(capacityBytes - indexCapacityBytes)
                 .<BlockId, Block>weigher((_, block) -> BLOCK_OVERHEAD_BYTES + block.getSizeBytes())
+                .softValues()
                 .build();
     }
 

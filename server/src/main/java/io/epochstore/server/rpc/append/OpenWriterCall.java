@@ -4,7 +4,6 @@ import static io.epochstore.protocol.Routing.getContainerOfSegment;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.core.api.ErrorCode;
-import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
@@ -13,6 +12,8 @@ import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.OpenWriterReply;
 import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
+import io.epochstore.server.listener.CallControl;
+import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.stub.StreamObserver;
@@ -31,8 +32,6 @@ public final class OpenWriterCall {
     /** The heap size of a reply with an error message. */
     private static final int REPLY_BYTES = 256;
 
-    private static final int REPLY_BUDGET_BYTES = 32 << 20;
-
     private final RequestRouter router;
     private final int itemCount;
     private final Consumer<Collection<OpenWriterReply>> onComplete;
@@ -46,28 +45,21 @@ public final class OpenWriterCall {
         this.onComplete = onComplete;
     }
 
-    /**
-     * Returns a node's budget for the calls that span several containers. A container charges an item only until it has
-     * replied, but such a call keeps that reply for as long as its slowest container waits for the store.
-     */
-    public static MemoryBudget createReplyBudget() {
-        return MemoryBudget.createStandalone(REPLY_BUDGET_BYTES);
-    }
-
     public static void startCall(
-            RequestRouter router,
-            MemoryBudget replyBudget,
-            OpenWriterRequest request,
-            StreamObserver<OpenWriterResponse> responses) {
+            RequestRouter router, OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
+
         int itemCount = request.getWritersCount();
         Map<Integer, List<Integer>> indexesByContainer = IntStream.range(0, itemCount)
                 .boxed()
                 .collect(Collectors.groupingBy(
                         index -> getContainerOfSegment(request.getWriters(index).getSegmentId())));
+        // A container charges an item only until it has replied, but the call keeps that reply for its slowest
+        // container.
+        CallMemory memory = CallControl.getCurrent().getMemory();
         int chargeBytes = indexesByContainer.size() > 1 ? itemCount * REPLY_BYTES : 0;
-        boolean admitted = replyBudget.tryAcquire(chargeBytes, 0);
+        boolean admitted = chargeBytes == 0 || memory.tryChargeWork(chargeBytes);
         var call = new OpenWriterCall(router, itemCount, replies -> {
-            replyBudget.release(admitted ? chargeBytes : 0);
+            memory.releaseWork(admitted ? chargeBytes : 0);
             completeCall(
                     responses,
                     OpenWriterResponse.newBuilder().addAllReplies(replies).build());
@@ -83,7 +75,7 @@ public final class OpenWriterCall {
         ErrorDetail error = router.toError(
                 containerId,
                 ErrorCode.OVERLOADED,
-                "OpenWriter calls that span containers hold their limit of " + REPLY_BUDGET_BYTES + " bytes",
+                "OpenWriter calls that span containers hold their share of the calls budget",
                 0);
         addReplies(itemIndexes, _ -> OpenWriterReply.newBuilder().setError(error));
     }

@@ -22,11 +22,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 
 /** One {@code Read} call. Confined to its task, which pulls from the container as fast as the client receives. */
 final class RangeReadCall {
-    static final int MAX_CONCURRENT_READS = 4096;
+    /** The heap of the tasks and the reader. */
+    private static final int WORK_BYTES = 8 << 10;
+
     private static final int RESPONSE_BYTES = 1 << 20;
 
     /** Small responses are queued up to this size, so that the task does not wait for each of them. */
@@ -37,32 +38,28 @@ final class RangeReadCall {
     private final RequestRouter router;
     private final Scheduler scheduler;
     private final CallMemory memory = CallControl.getCurrent().getMemory();
-    private final EvictingBudget.Account sendAccount;
+    private final EvictingBudget.Account sendAccount = memory.openDeliveryAccount();
     private final ReadRequest request;
     private final int containerId;
     private final ResponseStream<PayloadResponse> responses;
     private long nextOffset;
 
     RangeReadCall(
-            RequestRouter router,
-            Scheduler scheduler,
-            EvictingBudget.Account sendAccount,
-            ReadRequest request,
-            StreamObserver<PayloadResponse> observer) {
+            RequestRouter router, Scheduler scheduler, ReadRequest request, StreamObserver<PayloadResponse> observer) {
+
         this.router = router;
         this.scheduler = scheduler;
-        this.sendAccount = sendAccount;
+
         this.request = request;
         this.containerId = getContainerOfSegment(request.getSegmentId());
         this.responses = new ResponseStream<>(observer, ResponseStream.READY_WHEN_EMPTY);
         this.nextOffset = request.getOffset();
     }
 
-    /** Starts the task, which holds one of the node's {@code readPermits} while it reads. */
-    void start(Semaphore readPermits) {
+    void start() {
         scheduler.start("range-read", () -> {
             try {
-                sendRange(readPermits);
+                sendRange();
             } catch (CancellationException _) {
                 // The client has cancelled the call, which is not an error.
             } catch (RuntimeException | OutOfMemoryError failure) {
@@ -78,12 +75,11 @@ final class RangeReadCall {
         });
     }
 
-    private void sendRange(Semaphore readPermits) {
+    private void sendRange() {
         SegmentStore container = router.getContainer(containerId).withTenant(memory.getTenant());
         long maxLength = request.hasMaxLength() ? request.getMaxLength() : Long.MAX_VALUE;
-        if (!readPermits.tryAcquire()) {
-            throw new RequestException(
-                    ErrorReason.OVERLOADED, "the node already serves " + MAX_CONCURRENT_READS + " range reads");
+        if (!memory.tryChargeWork(WORK_BYTES)) {
+            throw new RequestException(ErrorReason.OVERLOADED, memory.describeRefusal());
         }
         long startNanos = router.getMetrics().getNanoTime();
         try (RangeRead read = scheduler.await(container.openRead(request.getSegmentId(), nextOffset, maxLength))) {
@@ -102,7 +98,7 @@ final class RangeReadCall {
                 }
             }
         } finally {
-            readPermits.release();
+            memory.releaseWork(WORK_BYTES);
         }
     }
 

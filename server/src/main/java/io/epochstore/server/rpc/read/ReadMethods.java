@@ -19,21 +19,18 @@ import java.util.concurrent.Semaphore;
 
 /** Binds {@code Read} and {@code Subscribe}, with a response marshaller that keeps the payloads off the heap. */
 public final class ReadMethods {
-    private static final long RANGE_SEND_BYTES = 192 << 20;
-    private static final long SUBSCRIPTION_SEND_BYTES = 96 << 20;
 
     private final RequestRouter router;
     private final Scheduler scheduler;
-    private final EvictingBudget rangeBudget;
-    private final EvictingBudget subscriptionBudget;
+    
+    
 
-    /** Also adds the budgets for bytes that have left their container and await a client to {@code memoryPool}. */
-    public ReadMethods(RequestRouter router, MemoryPool memoryPool, Scheduler scheduler) {
+    
+    public ReadMethods(RequestRouter router,  Scheduler scheduler) {
         this.router = router;
         this.scheduler = scheduler;
-        this.rangeBudget = createBudget("reads", RANGE_SEND_BYTES, memoryPool, router.getMetrics());
-        this.subscriptionBudget =
-                createBudget("subscriptions", SUBSCRIPTION_SEND_BYTES, memoryPool, router.getMetrics());
+        
+        
     }
 
     public FrameMethod createFrameMethod() {
@@ -42,17 +39,17 @@ public final class ReadMethods {
                 call -> new SubscribeFrameHandler(
                         router,
                         scheduler.newSerialExecutor(),
-                        call.getControl().getMemory().openResponseAccount(subscriptionBudget),
+                        call.getControl().getMemory().openDeliveryAccount(),
                         call));
     }
 
     public List<ServerMethodDefinition<?, ?>> createDefinitions() {
-        var readPermits = new Semaphore(RangeReadCall.MAX_CONCURRENT_READS);
+        
         ServerCalls.ServerStreamingMethod<ReadRequest, PayloadResponse> read = (request, responses) ->
-                new RangeReadCall(router.restrictToCaller(), scheduler, openAccount(rangeBudget), request, responses)
-                        .start(readPermits);
+                new RangeReadCall(router.restrictToCaller(), scheduler,  request, responses)
+                        .start();
         ServerCalls.BidiStreamingMethod<SubscribeRequest, PayloadResponse> subscribe = responses -> new SubscribeCall(
-                router.restrictToCaller(), scheduler.newSerialExecutor(), openAccount(subscriptionBudget), responses);
+                router.restrictToCaller(), scheduler.newSerialExecutor(),  responses);
         return List.of(
                 ServerMethodDefinition.create(
                         replaceResponseMarshaller(SegmentServiceGrpc.getReadMethod()),
@@ -60,20 +57,6 @@ public final class ReadMethods {
                 ServerMethodDefinition.create(
                         replaceResponseMarshaller(SegmentServiceGrpc.getSubscribeMethod()),
                         ServerCalls.asyncBidiStreamingCall(subscribe)));
-    }
-
-    private static EvictingBudget createBudget(String name, long capacityBytes, MemoryPool pool, NodeMetrics metrics) {
-        var budget = new EvictingBudget(
-                name,
-                pool.createBudget(capacityBytes, MemoryPool.Priority.HIGH),
-                ListenerBudgets.RESPONSE_STALL_TIMEOUT,
-                metrics::getNanoTime);
-        budget.registerMetrics(metrics.getRegistry());
-        return budget;
-    }
-
-    private static EvictingBudget.Account openAccount(EvictingBudget budget) {
-        return CallControl.getCurrent().getMemory().openResponseAccount(budget);
     }
 
     private static <Q> MethodDescriptor<Q, PayloadResponse> replaceResponseMarshaller(

@@ -4,6 +4,7 @@ import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscriptionStart;
 import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.server.listener.CallControl;
+import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.call.ResponseStream;
@@ -15,14 +16,12 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest> {
     private final ResponseStream<PayloadResponse> responses;
     private final SubscriptionStream stream;
 
-    SubscribeCall(
-            RequestRouter router,
-            SerialExecutor retryExecutor,
-            EvictingBudget.Account sendAccount,
-            StreamObserver<PayloadResponse> observer) {
+    SubscribeCall(RequestRouter router, SerialExecutor retryExecutor, StreamObserver<PayloadResponse> observer) {
+
+        CallMemory memory = CallControl.getCurrent().getMemory();
+        EvictingBudget.Account sendAccount = memory.openDeliveryAccount();
         responses = new ResponseStream<>(observer, ResponseStream.READY_WHEN_EMPTY);
-        stream = new SubscriptionStream(
-                router, retryExecutor, CallControl.getCurrent().getMemory(), sendAccount, new EventBatcher(responses));
+        stream = new SubscriptionStream(router, retryExecutor, memory, sendAccount, new EventBatcher(responses));
         responses.addTerminationListener(stream::close);
         responses.addCloseListener(sendAccount::close);
         responses.enableManualFlowControl();
