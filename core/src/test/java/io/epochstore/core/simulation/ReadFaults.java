@@ -37,6 +37,10 @@ final class ReadFaults {
     private final int readsPerLastingFault;
     private final List<LastingFault> lastingFaults = new ArrayList<>();
     private final Set<String> damagedKeys = new HashSet<>();
+
+    /** The epoch records that have had their one wrong 404. */
+    private final Set<String> hiddenEpochKeys = new HashSet<>();
+
     private boolean enabled;
 
     ReadFaults(RunContext run) {
@@ -90,12 +94,15 @@ final class ReadFaults {
                 return Optional.of(lasting.fault());
             }
         }
+        if (key.contains("/epoch/") && choices.drawOneIn(3) && hiddenEpochKeys.add(key)) {
+            return Optional.of(new StoreFault.ReportAbsent());
+        }
         return choices.drawOneIn(readsPerSingleFault)
                 ? Optional.of(choices.drawElement(FAULTS)).filter(fault -> isTolerated(fault, key))
                 : Optional.empty();
     }
 
-    /** A wrong 404 for the next epoch's record permits a stale read, and a 403 during a takeover ends it by design. */
+    /** Two wrong 404s for the next epoch's record permit a stale read, and a 403 during a takeover ends it by design. */
     private static boolean isTolerated(StoreFault fault, String key) {
         ChunkKey chunk = ChunkKey.parse(key).orElseThrow();
         return switch (fault) {
