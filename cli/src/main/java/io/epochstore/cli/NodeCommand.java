@@ -183,7 +183,11 @@ final class NodeCommand implements Callable<Integer> {
                 parseAddress(peerAddress),
                 security.createListenerSecurity(identity),
                 security.createZooKeeperSecurity(identity, listener),
-                new ListenerLimits(maxConnections, maxStreamsPerConnection, PlatformDependent.maxDirectMemory(), Runtime.getRuntime().maxMemory()),
+                new ListenerLimits(
+                        maxConnections,
+                        maxStreamsPerConnection,
+                        PlatformDependent.maxDirectMemory(),
+                        Runtime.getRuntime().maxMemory()),
                 containers.createConfig().withHedgeDelay(buckets.getHedgeDelay()));
     }
 

@@ -108,7 +108,6 @@ public final class NodeAssembly {
                 platform.peerChannels()::openChannel);
         var segmentService = new SegmentService(
                 router,
-                
                 containers.getAppendBudget(),
                 allocator,
                 platform.flushExecutor(),

@@ -43,8 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StalledReaderTest {
     private static final int SEGMENT_BYTES = 4 << 20;
     private static final String CONTAINER_READ_BYTES = "epochstore_container_read_bytes_total\\{.*}";
-    private static final String DELIVERY_EVICTIONS =
-            "epochstore_client_memory_evictions_total\\{.*deliveries.*}";
+    private static final String DELIVERY_EVICTIONS = "epochstore_client_memory_evictions_total\\{.*deliveries.*}";
     private static final UnpooledByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(true);
 
     private static TestCluster cluster;
@@ -101,7 +100,7 @@ class StalledReaderTest {
     @Test
     void subscriptionEvictsAFinishedCallThatHoldsTheBudget() {
         long initialEvictionCount = sumMetric(DELIVERY_EVICTIONS);
- // 42 responses of 4 MiB fill the budget up to its reserve.
+        // 42 responses of 4 MiB fill the budget up to its reserve.
         List<StalledCall> finished =
                 Stream.generate(() -> startSubscription(0)).limit(42).toList();
         for (StalledCall stalled : finished) {

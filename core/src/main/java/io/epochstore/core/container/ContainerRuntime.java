@@ -15,7 +15,6 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.maintenance.compaction.CompactionMemory;
-import io.epochstore.core.read.range.ReadAheadThrottle;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.TakeoverBudget;
@@ -27,14 +26,13 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.scheduler.StoreSchedulers;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The entry point of the module: owns a node's budgets and block cache, and creates its containers. */
 public final class ContainerRuntime implements ContainerFactory {
     private final NodeResources node;
-    
+
     private final int containerCount;
 
     /** Creates the runtime of a cluster whose only bucket is {@code store}. */
@@ -74,10 +72,7 @@ public final class ContainerRuntime implements ContainerFactory {
                 config,
                 new AppendMemory(compactionMemory.getAppendBudget()),
                 memoryPool.createBudget(memory.recoveryBytes(), Priority.NORMAL),
-                new ReadResources(
-                        memoryPool.createBudget(memory.readBytes(), Priority.NORMAL),
-                        new ReadAheadThrottle(environment.clock()),
-                        config.read()),
+                new ReadResources(memoryPool.createBudget(memory.readBytes(), Priority.NORMAL), config.read()),
                 compactionMemory,
                 new DirectChunkPolicy(config.checkpoint().segmentChunkBytes()),
                 new BlockCache(memory.blockCacheBytes()),
@@ -116,7 +111,6 @@ public final class ContainerRuntime implements ContainerFactory {
     public TakeoverUsage getTakeoverUsage() {
         return node.takeoverBudget().getUsage();
     }
-
 
     @Override
     public MemoryBudget getAppendBudget() {

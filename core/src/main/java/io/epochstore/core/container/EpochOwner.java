@@ -7,7 +7,6 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.read.query.SegmentQueries;
-import io.epochstore.core.read.range.ReadAheadThrottle;
 import io.epochstore.core.read.range.SegmentReaders;
 import io.epochstore.core.read.tail.TailRegistry;
 import io.epochstore.core.recovery.RecoveredState;
@@ -42,7 +41,6 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final EpochContext context;
     private final EpochScope scope;
     private final AppendMemory appendMemory;
-    private final ReadAheadThrottle readAheadThrottle;
     private final LoadCounters load;
     private final int journalRecordsPerEpoch;
     private final CommitSettings commitSettings;
@@ -50,6 +48,8 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final GroupCommit log;
     private final CommandProcessor commands;
     private final SegmentQueries queries;
+    private final SegmentReaders readers;
+    private final OwnershipConfirmer confirmer;
     private final TailRegistry tails;
     private final VersionSet versions;
     private final Publisher publisher;
@@ -70,12 +70,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         this.scope = scope;
         load = instance.load();
         appendMemory = node.appendMemory();
-        readAheadThrottle = node.reads().throttle();
         journalRecordsPerEpoch = config.journalRecordsPerEpoch();
         commitSettings = config.commit();
         state = new CommittedState(context, account, scope.openTables(recovered.journal()), recovered.liveLog());
-        var confirmer = new OwnershipConfirmer(context);
-        var readers = new SegmentReaders(context, state, node.reads(), load.readBytes());
+        confirmer = new OwnershipConfirmer(context);
+        readers = new SegmentReaders(context, state, node.reads(), load.readBytes());
         var commitClock = new CommitClock(
                 context.store().objects(),
                 context.environment().clock(),
@@ -147,7 +146,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                         ErrorCode.OVERLOADED, "the store refused a maintenance request: " + failure.getMessage());
             }
             // A fenced owner finds nothing to do, which says nothing about its successor's backlog.
-            context.throwIfSuperseded();
+            context.getScheduler().await(confirmer.confirmOwnership());
         }));
     }
 
@@ -196,7 +195,6 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
 
     @Override
     public void onCommitted(LiveChunk chunk, long latencyNanos) {
-        readAheadThrottle.recordCommitLatency(latencyNanos);
         tails.onCommitted(chunk);
         background.onCommitted(chunk);
         load.recordCommit(chunk.getHeader());
@@ -247,6 +245,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         commands.close(refusal);
         state.close();
         tails.close(refusal);
+        readers.close();
     }
 
     private void onNewVersion() {

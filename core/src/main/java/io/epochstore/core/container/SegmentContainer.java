@@ -26,6 +26,8 @@ import io.epochstore.core.write.command.CreateCommand;
 import io.epochstore.core.write.command.OpenWritersCommand;
 import io.epochstore.core.write.command.RemoveWriterCommand;
 import io.epochstore.core.write.command.SegmentCommand;
+import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Futures;
 import java.util.List;
 import java.util.OptionalLong;
@@ -191,7 +193,8 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     }
 
     private <T> CompletableFuture<T> submitQuery(Function<SegmentQueries, T> query) {
-        return submitRequest(owner -> owner.startQuery(query));
+        var tag = new RequestTag(RequestClass.QUERY, tenant);
+        return submitRequest(owner -> owner.startQuery(queries -> tag.call(() -> query.apply(queries))));
     }
 
     private CompletableFuture<Void> submitMaintenance(Consumer<BackgroundWork> action) {

@@ -61,23 +61,25 @@ class LongReadTest {
 
     @Test
     void replayOnSaturatedNetworkLeavesAppendsFast() {
-        runScenario(createSmallReadConfig(), cluster -> {
+        runScenario(ContainerConfig.DEFAULT.withRead(new ReadSettings(100_000, 4_200_000, 128)), cluster -> {
             Container container = cluster.openContainer("a");
             Writer writer = cluster.createSegment(container, "truck");
-            cluster.append(container, writer.newAppend(1, "x".repeat(2000 * 100)));
+            cluster.append(container, writer.newAppend(1, "x".repeat(160 * 100_000)));
             cluster.await(container.checkpointNow());
             shareOneLink(cluster);
 
             List<CompletableFuture<Long>> appendMillis = new ArrayList<>();
-            try (RangeRead read = cluster.await(container.openRead(writer.segmentId(), 0, Long.MAX_VALUE))) {
-                for (int part = 0; part < 2000; part++) {
-                    cluster.await(read.readNext()).orElseThrow().release();
-                    Duration start = cluster.simulation.getElapsedTime();
-                    appendMillis.add(cluster.startAppend(container, writer.newAppend(part + 2, "y"))
-                            .thenApply(_ -> cluster.simulation
-                                    .getElapsedTime()
-                                    .minus(start)
-                                    .toMillis()));
+            for (int pass = 0; pass < 13; pass++) {
+                try (RangeRead read = cluster.await(container.openRead(writer.segmentId(), 0, Long.MAX_VALUE))) {
+                    for (int part = 0; part < 160; part++) {
+                        cluster.await(read.readNext()).orElseThrow().release();
+                        Duration start = cluster.simulation.getElapsedTime();
+                        appendMillis.add(cluster.startAppend(container, writer.newAppend(appendMillis.size() + 2, "y"))
+                                .thenApply(_ -> cluster.simulation
+                                        .getElapsedTime()
+                                        .minus(start)
+                                        .toMillis()));
+                    }
                 }
             }
 

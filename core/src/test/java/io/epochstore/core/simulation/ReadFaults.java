@@ -1,5 +1,7 @@
 package io.epochstore.core.simulation;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
@@ -38,8 +40,8 @@ final class ReadFaults {
     private final List<LastingFault> lastingFaults = new ArrayList<>();
     private final Set<String> damagedKeys = new HashSet<>();
 
-    /** The epoch records that have had their one wrong 404. */
-    private final Set<String> hiddenEpochKeys = new HashSet<>();
+    /** The epoch records for which each node has had its one wrong 404. */
+    private final SetMultimap<String, String> hiddenEpochKeys = HashMultimap.create();
 
     private boolean enabled;
 
@@ -94,7 +96,7 @@ final class ReadFaults {
                 return Optional.of(lasting.fault());
             }
         }
-        if (key.contains("/epoch/") && choices.drawOneIn(3) && hiddenEpochKeys.add(key)) {
+        if (key.contains("/epoch/") && choices.drawOneIn(3) && hiddenEpochKeys.put(request.clientName(), key)) {
             return Optional.of(new StoreFault.ReportAbsent());
         }
         return choices.drawOneIn(readsPerSingleFault)

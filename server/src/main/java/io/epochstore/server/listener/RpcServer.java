@@ -1,7 +1,7 @@
 package io.epochstore.server.listener;
-import io.epochstore.core.api.MemoryPool;
 
 import com.google.common.base.Throwables;
+import io.epochstore.core.api.MemoryPool;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.memory.ListenerBudgets;
@@ -58,7 +58,11 @@ public final class RpcServer implements AutoCloseable {
             EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
         TransportLogFilter.installFilters();
-        this.gateway = new SegmentGateway(security, clusterId, ListenerBudgets.create(MemoryPool.ofAllocator(limits.poolBytes(), allocator), limits.heapBytes(), System::nanoTime));
+        this.gateway = new SegmentGateway(
+                security,
+                clusterId,
+                ListenerBudgets.create(
+                        MemoryPool.ofAllocator(limits.poolBytes(), allocator), limits.heapBytes(), System::nanoTime));
         var protocols = new ListenerProtocols(security, gateway, frameMethods, eventLoops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address, MeteringNegotiator.createCredentials())
                 .bossEventLoopGroup(eventLoops)

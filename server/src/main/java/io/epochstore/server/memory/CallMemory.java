@@ -95,7 +95,7 @@ public final class CallMemory {
 
     /** Returns an account that makes progress as the client receives. */
     private Account openSendAccount(EvictingBudget budget, Urgency urgency) {
- Account account = openAccount(budget, urgency);
+        Account account = openAccount(budget, urgency);
         responseAccounts.add(account);
         return account;
     }

@@ -20,7 +20,11 @@ import java.util.function.LongSupplier;
  * @param deliveries the unsent data of range reads and subscriptions
  */
 public record ListenerBudgets(
-        EvictingBudget anonymous, EvictingBudget calls, EvictingBudget requests, EvictingBudget responses, EvictingBudget deliveries) {
+        EvictingBudget anonymous,
+        EvictingBudget calls,
+        EvictingBudget requests,
+        EvictingBudget responses,
+        EvictingBudget deliveries) {
     /** A receiver's progress is visible only in steps of a socket buffer or a flow-control window. */
     private static final Duration RESPONSE_STALL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -40,12 +44,13 @@ public record ListenerBudgets(
         MemoryBudget calls = MemoryBudget.createStandalone(HeapShare.CALLS.computeBytes(heapBytes));
         MemoryBudget requests = pool.createBudget(pool.getCapacityBytes() / 6, MemoryPool.Priority.HIGH);
         MemoryBudget responses = pool.createBudget(pool.getCapacityBytes() / 18, MemoryPool.Priority.HIGH);
- MemoryBudget deliveries = pool.createBudget(pool.getCapacityBytes() * 7 / 36, MemoryPool.Priority.HIGH);
+        MemoryBudget deliveries = pool.createBudget(pool.getCapacityBytes() / 6, MemoryPool.Priority.HIGH);
         return new ListenerBudgets(
                 new EvictingBudget("anonymous", anonymous, Duration.ZERO, nanoClock),
                 new EvictingBudget("calls", calls, Duration.ZERO, nanoClock),
                 new EvictingBudget("requests", requests, REQUEST_STALL_TIMEOUT, nanoClock),
-                new EvictingBudget("responses", responses, RESPONSE_STALL_TIMEOUT, nanoClock), new EvictingBudget("deliveries", deliveries, RESPONSE_STALL_TIMEOUT, nanoClock));
+                new EvictingBudget("responses", responses, RESPONSE_STALL_TIMEOUT, nanoClock),
+                new EvictingBudget("deliveries", deliveries, RESPONSE_STALL_TIMEOUT, nanoClock));
     }
 
     public void registerMetrics(MeterRegistry registry) {

@@ -7,7 +7,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.MemoryBudget;
-import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.WriterKey;
@@ -60,7 +59,6 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     private final RequestRouter router;
     private final List<FrameMethod> frameMethods;
-    
 
     /** The methods that carry segment data, which replace the generated ones. */
     private final ImmutableList<ServerMethodDefinition<?, ?>> payloadMethods;
@@ -68,7 +66,6 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     /** {@code directAppendListener} runs for each append request that no other node has forwarded. */
     public SegmentService(
             RequestRouter router,
-            
             MemoryBudget appendBudget,
             ByteBufAllocator allocator,
             Executor flushExecutor,
@@ -76,7 +73,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
             Runnable directAppendListener) {
         this.router = router;
         var append = new AppendMethod(router, appendBudget, allocator, flushExecutor, directAppendListener);
-        var reads = new ReadMethods(router,  scheduler);
+        var reads = new ReadMethods(router, scheduler);
         this.payloadMethods = ImmutableList.<ServerMethodDefinition<?, ?>>builder()
                 .add(append.createDefinition())
                 .addAll(reads.createDefinitions())
@@ -190,7 +187,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void openWriter(OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
-        OpenWriterCall.startCall(router.restrictToCaller(),  request, responses);
+        OpenWriterCall.startCall(router.restrictToCaller(), request, responses);
     }
 
     @Override

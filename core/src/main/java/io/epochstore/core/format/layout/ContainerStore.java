@@ -39,6 +39,10 @@ public record ContainerStore(
         this(objects, clusterId, containerId, Rereader.NONE);
     }
 
+    public ContainerStore withObjects(ObjectStore newObjects) {
+        return new ContainerStore(newObjects, buckets, clusterId, containerId, rereader);
+    }
+
     /** See {@link Rereader#rereadOnFailure(Supplier)}. */
     public <T> T rereadOnFailure(Supplier<T> read) {
         return rereader.rereadOnFailure(read);

@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
@@ -24,6 +26,9 @@ final class ReadAheadQueue {
     /** The least charge of a request, which bounds the number of their tasks on the heap. */
     private static final int MIN_CHARGE_BYTES = 32 << 10;
 
+    /** A range of up to this size has the priority of a query. */
+    private static final int MAX_QUERY_BYTES = 256 << 10;
+
     /** A started read. It is charged to the budget until its bytes are returned or released. */
     private record Request(int length, int chargedBytes, CompletableFuture<ByteBuf> bytes) {}
 
@@ -33,7 +38,7 @@ final class ReadAheadQueue {
     private final long endOffset;
     private final Scheduler scheduler;
     private final MemoryBudget budget;
-    private final ReadAheadThrottle throttle;
+    private final RequestTag tag;
     private final ReadSettings settings;
     private final Queue<Fragment> fragments = new ArrayDeque<>();
     private final Queue<Request> requests = new ArrayDeque<>();
@@ -59,9 +64,10 @@ final class ReadAheadQueue {
         this.segmentId = segmentId;
         this.endOffset = endOffset;
         this.scheduler = scheduler;
-        this.budget = resources.budget();
-        this.throttle = resources.throttle();
-        this.settings = resources.settings();
+        this.budget = resources.budget;
+        this.tag = new RequestTag(
+                endOffset - startOffset <= MAX_QUERY_BYTES ? RequestClass.QUERY : RequestClass.BULK_READ, tenant);
+        this.settings = resources.settings;
         returnedOffset = startOffset;
         requestedOffset = startOffset;
         windowBytes = settings.requestSizeBytes();
@@ -153,16 +159,16 @@ final class ReadAheadQueue {
                     Math.max(fragment.minBufferBytes(), MIN_CHARGE_BYTES), length, settings.requestSizeBytes());
             if (requests.isEmpty()) {
                 budget.acquireBlocking(tenant, chargedBytes, scheduler);
-            } else if (offset + length - returnedOffset
-                            > Math.min(
-                                    windowBytes, (long) (throttle.getAllowedFraction() * settings.maxReadAheadBytes()))
+            } else if (offset + length - returnedOffset > windowBytes
                     || !budget.tryAcquire(tenant, chargedBytes, MemoryBudget.Urgency.SPECULATIVE)) {
                 return;
             }
             requests.add(new Request(
                     length,
                     chargedBytes,
-                    scheduler.fork("fragment-read", () -> fragment.reader().readRange(offset, length))));
+                    scheduler.fork(
+                            "fragment-read",
+                            () -> tag.call(() -> fragment.reader().readRange(offset, length)))));
             requestedOffset += length;
             if (requestedOffset == fragment.getEndOffset()) {
                 fragments.remove();
@@ -172,7 +178,7 @@ final class ReadAheadQueue {
 
     private Fragment findFragment(long offset) {
         if (fragments.isEmpty()) {
-            fragments.addAll(source.resolveFragments(segmentId, offset, endOffset));
+            fragments.addAll(tag.call(() -> source.resolveFragments(segmentId, offset, endOffset)));
         }
         Fragment fragment = fragments.peek();
         if (fragment == null || offset < fragment.startOffset() || offset >= fragment.getEndOffset()) {

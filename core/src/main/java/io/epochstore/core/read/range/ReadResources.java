@@ -2,17 +2,22 @@ package io.epochstore.core.read.range;
 
 import io.epochstore.core.api.MemoryBudget;
 
-/**
- * What the readers of one node share. Thread-safe.
- *
- * @param budget is charged for each buffer until a reader returns it
- * @param catchUpPermits counts catch-ups, not bytes
- */
-public record ReadResources(
-        MemoryBudget budget, ReadAheadThrottle throttle, ReadSettings settings, MemoryBudget catchUpPermits) {
-    private static final int MAX_CONCURRENT_CATCH_UPS = 2048;
+/** What the readers of one node share. Thread-safe. */
+public final class ReadResources {
+    private static final int MAX_CONCURRENT_CATCH_UPS = 1024;
 
-    public ReadResources(MemoryBudget budget, ReadAheadThrottle throttle, ReadSettings settings) {
-        this(budget, throttle, settings, MemoryBudget.createStandalone(MAX_CONCURRENT_CATCH_UPS));
+    /** Is charged for each buffer until a reader returns it, and for {@link #pages}. */
+    final MemoryBudget budget;
+
+    final ReadSettings settings;
+    final PageCache pages;
+
+    /** Counts catch-ups, not bytes. */
+    final MemoryBudget catchUpPermits = MemoryBudget.createStandalone(MAX_CONCURRENT_CATCH_UPS);
+
+    public ReadResources(MemoryBudget budget, ReadSettings settings) {
+        this.budget = budget;
+        this.settings = settings;
+        this.pages = new PageCache(budget);
     }
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Opens the readers of one epoch, and counts the bytes that range reads and subscriptions deliver. Thread-safe. */
 public final class SegmentReaders {
     private final EpochContext context;
+    private final PageCache.View cachedStore;
     private final ReadSource source;
     private final ReadResources resources;
     private final AtomicLong deliveredBytes;
@@ -15,7 +16,9 @@ public final class SegmentReaders {
     public SegmentReaders(
             EpochContext context, CommittedState state, ReadResources resources, AtomicLong deliveredBytes) {
         this.context = context;
-        this.source = new SegmentSource(context, state);
+        this.cachedStore =
+                resources.pages.openView(context.store().objects(), context.environment(), context.executor());
+        this.source = new SegmentSource(context, state, cachedStore);
         this.resources = resources;
         this.deliveredBytes = deliveredBytes;
     }
@@ -26,7 +29,12 @@ public final class SegmentReaders {
     }
 
     public MemoryBudget getCatchUpPermits() {
-        return resources.catchUpPermits();
+        return resources.catchUpPermits;
+    }
+
+    /** Releases the cached pages of the epoch. */
+    public void close() {
+        cachedStore.close();
     }
 
     public void recordDelivery(long bytes) {

@@ -1,5 +1,6 @@
 package io.epochstore.core.read.range;
 
+import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.UnreadableRangeException;
 import io.epochstore.core.format.log.LogChunk;
@@ -20,12 +21,15 @@ final class SegmentSource implements ReadSource {
     private final CommittedState state;
     private final ExtentResolver extentResolver;
     private final LogReader logReader;
+    private final PageCache.View pages;
 
-    SegmentSource(EpochContext context, CommittedState state) {
+    SegmentSource(EpochContext context, CommittedState state, PageCache.View pages) {
+        ContainerStore store = context.store().withObjects(pages);
+        this.pages = pages;
         this.context = context;
         this.state = state;
-        this.extentResolver = new ExtentResolver(new ExtentReader(context.store(), context.getScheduler()));
-        this.logReader = new LogReader(context.store());
+        this.extentResolver = new ExtentResolver(new ExtentReader(store, context.getScheduler()));
+        this.logReader = new LogReader(store);
     }
 
     @Override
@@ -48,7 +52,14 @@ final class SegmentSource implements ReadSource {
 
     @Override
     public ByteBuf rereadOnFailure(Supplier<ByteBuf> read) {
-        return context.rereadOnFailure(read);
+        return context.rereadOnFailure(() -> {
+            try {
+                return read.get();
+            } catch (CorruptObjectException failure) {
+                pages.invalidate();
+                throw failure;
+            }
+        });
     }
 
     private Fragment toFragment(Snapshot.Section section) {

@@ -12,6 +12,8 @@ import io.epochstore.core.state.epoch.OwnershipConfirmer;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
+import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Futures;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
@@ -68,7 +70,8 @@ final class CatchUp {
 
     void start() {
         subscription.catchUp = this;
-        trackStep(services.context().getScheduler().fork("tail-lookup", this::findTarget), found -> {
+        var tag = new RequestTag(RequestClass.QUERY, subscription.subscriber.tenant);
+        trackStep(services.context().getScheduler().fork("tail-lookup", () -> tag.call(this::findTarget)), found -> {
             target = found;
             advance(/* refused= */ false);
         });

@@ -1,6 +1,7 @@
 package io.epochstore.core.state.epoch;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.objectstore.scheduler.RequestClass;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ final class OwnershipProber {
             }
             taskCount++;
         }
-        context.startTask("probe-ownership", this::runProbes);
+        // The probe is shared, also by appends, so it must not inherit the class and tenant of this caller.
+        context.startTask("probe-ownership", () -> RequestClass.APPEND.run(this::runProbes));
         return probe;
     }
 

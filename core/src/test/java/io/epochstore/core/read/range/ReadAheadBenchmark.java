@@ -41,8 +41,7 @@ class ReadAheadBenchmark {
         simulation.run(environment -> {
             Scheduler scheduler = environment.scheduler();
             var source = new ColdSource(environment, extentBytes, new byte[settings.requestSizeBytes()]);
-            var resources = new ReadResources(
-                    MemoryBudget.createStandalone(512 << 20), new ReadAheadThrottle(environment.clock()), settings);
+            var resources = new ReadResources(MemoryBudget.createStandalone(512 << 20), settings);
             try (var reader = new SegmentReader(source, "tenant", 1, 0, RANGE_BYTES, scheduler, resources)) {
                 assertThat(Stream.generate(() -> scheduler.await(reader.readNext()))
                                 .takeWhile(Optional::isPresent)

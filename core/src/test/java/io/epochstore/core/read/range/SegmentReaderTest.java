@@ -72,7 +72,7 @@ class SegmentReaderTest {
                     BASE_OFFSET,
                     BASE_OFFSET + length,
                     environment.scheduler(),
-                    new ReadResources(budget, new ReadAheadThrottle(environment.clock()), SETTINGS));
+                    new ReadResources(budget, SETTINGS));
         }
 
         /** Reads until the end of the range or at least {@code minLength} bytes, and runs {@code afterRead} after each buffer. */

@@ -1,36 +1,25 @@
 package io.epochstore.server.rpc.read;
 
-import io.epochstore.core.api.MemoryPool;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.runtime.Scheduler;
-import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.listener.FrameMethod;
-import io.epochstore.server.memory.EvictingBudget;
-import io.epochstore.server.memory.ListenerBudgets;
-import io.epochstore.server.metrics.NodeMetrics;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.stub.ServerCalls;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 
 /** Binds {@code Read} and {@code Subscribe}, with a response marshaller that keeps the payloads off the heap. */
 public final class ReadMethods {
 
     private final RequestRouter router;
     private final Scheduler scheduler;
-    
-    
 
-    
-    public ReadMethods(RequestRouter router,  Scheduler scheduler) {
+    public ReadMethods(RequestRouter router, Scheduler scheduler) {
         this.router = router;
         this.scheduler = scheduler;
-        
-        
     }
 
     public FrameMethod createFrameMethod() {
@@ -44,12 +33,11 @@ public final class ReadMethods {
     }
 
     public List<ServerMethodDefinition<?, ?>> createDefinitions() {
-        
+
         ServerCalls.ServerStreamingMethod<ReadRequest, PayloadResponse> read = (request, responses) ->
-                new RangeReadCall(router.restrictToCaller(), scheduler,  request, responses)
-                        .start();
-        ServerCalls.BidiStreamingMethod<SubscribeRequest, PayloadResponse> subscribe = responses -> new SubscribeCall(
-                router.restrictToCaller(), scheduler.newSerialExecutor(),  responses);
+                new RangeReadCall(router.restrictToCaller(), scheduler, request, responses).start();
+        ServerCalls.BidiStreamingMethod<SubscribeRequest, PayloadResponse> subscribe =
+                responses -> new SubscribeCall(router.restrictToCaller(), scheduler.newSerialExecutor(), responses);
         return List.of(
                 ServerMethodDefinition.create(
                         replaceResponseMarshaller(SegmentServiceGrpc.getReadMethod()),
