@@ -70,12 +70,12 @@ groups:
 
       - alert: EpochstoreStoreErrors
         expr: >-
-          sum by (job) (rate(epochstore_store_errors_total[5m]))
-          > 0.05 * sum by (job) (rate(epochstore_store_request_duration_seconds_count[5m]))
+          sum by (job, operation) (rate(epochstore_store_errors_total[5m]))
+          > 0.05 * sum by (job, operation) (rate(epochstore_store_request_duration_seconds_count[5m]))
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Over 5% of object store requests fail"
+          summary: "Over 5% of {{ $labels.operation }} requests to the object store fail"
           runbook: docs/runbook.md#store-outage
 
       - alert: EpochstoreCredentialsRefused

@@ -18,6 +18,9 @@ public record RetryPolicy(long maxAttempts, Duration initialDelay, Duration maxD
     /** For commands, which should report an unreachable store after a few seconds. */
     public static final RetryPolicy BOUNDED = new RetryPolicy(8, Duration.ofMillis(25), Duration.ofSeconds(2));
 
+    /** For callers that repeat a request themselves. */
+    public static final RetryPolicy NONE = new RetryPolicy(1, Duration.ZERO, Duration.ZERO);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RetryPolicy.class);
     private static final int ATTEMPTS_BEFORE_WARNING = 10;
     private static final int MAX_DOUBLINGS = 20;

@@ -1,5 +1,7 @@
 package io.epochstore.core.api;
 
+import io.epochstore.objectstore.scheduler.StoreScheduler;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,4 +36,7 @@ public interface ContainerFactory {
     MemoryBudget getAppendBudget();
 
     TakeoverUsage getTakeoverUsage();
+
+    /** Returns the load of each bucket that the containers have used. */
+    List<StoreScheduler.Load> getStoreLoads();
 }

@@ -16,7 +16,7 @@ import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
@@ -195,6 +195,6 @@ public final class BucketEditor {
     }
 
     private ObjectStore openBucket(String uri) {
-        return new RetryingObjectStore(connector.openBucket(uri), environment, RetryPolicy.BOUNDED);
+        return StoreSession.openStandalone(connector.openBucket(uri), environment, RetryPolicy.BOUNDED);
     }
 }

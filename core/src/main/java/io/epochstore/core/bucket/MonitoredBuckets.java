@@ -15,7 +15,7 @@ import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import java.time.Duration;
@@ -314,6 +314,6 @@ public final class MonitoredBuckets implements BucketDirectory {
     }
 
     private ObjectStore addRetries(ObjectStore delegate) {
-        return new RetryingObjectStore(delegate, environment, RetryPolicy.BOUNDED);
+        return StoreSession.openStandalone(delegate, environment, RetryPolicy.BOUNDED);
     }
 }

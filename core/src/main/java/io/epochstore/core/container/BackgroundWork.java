@@ -43,8 +43,8 @@ final class BackgroundWork {
         GcSettings settings = node.config().gc();
         var clock = new ExpiryClock(context, settings.maxClockSkew());
         this.retention = new RetentionEnforcer(context, settings, clock, retentionPaused);
-        this.collector = new Collector(context, settings);
-        this.marker = new Marker(context, settings, collector::updateBacklog);
+        this.collector = new Collector(context, settings, node.gcBudget());
+        this.marker = new Marker(context, settings, node.gcBudget(), collector::updateBacklog);
         this.auditor = new Auditor(context, settings);
     }
 

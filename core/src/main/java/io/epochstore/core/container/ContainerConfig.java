@@ -9,6 +9,7 @@ import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.read.range.ReadSettings;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.core.write.commit.CommitSettings;
+import io.epochstore.objectstore.scheduler.SchedulerSettings;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * Every threshold of a node's containers. None affects the stored format, so owners may differ.
  *
  * @param journalRecordsPerEpoch the journal length at which an owner hands the container to itself
- * @param hedgeDelay replaces the delay that follows the store's measured latency
  */
 public record ContainerConfig(
         MemorySettings memory,
@@ -27,7 +27,7 @@ public record ContainerConfig(
         CompactionSettings compaction,
         GcSettings gc,
         int journalRecordsPerEpoch,
-        @Nullable Duration hedgeDelay) {
+        SchedulerSettings store) {
     /** Leaves room for the records that are written while the handoff is prepared. */
     private static final int MAX_JOURNAL_RECORDS_PER_EPOCH = Format.MAX_JOURNAL_RECORDS - 96;
 
@@ -40,7 +40,7 @@ public record ContainerConfig(
             CompactionSettings.DEFAULT,
             GcSettings.DEFAULT,
             MAX_JOURNAL_RECORDS_PER_EPOCH,
-            null);
+            SchedulerSettings.DEFAULT);
 
     public ContainerConfig {
         checkArgument(
@@ -54,46 +54,54 @@ public record ContainerConfig(
 
     public ContainerConfig withMemory(MemorySettings newMemory) {
         return new ContainerConfig(
-                newMemory, commit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch, hedgeDelay);
+                newMemory, commit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch, store);
     }
 
     public ContainerConfig withCommit(CommitSettings newCommit) {
         return new ContainerConfig(
-                memory, newCommit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch, hedgeDelay);
+                memory, newCommit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch, store);
     }
 
     public ContainerConfig withCheckpoint(CheckpointSettings newCheckpoint) {
         return new ContainerConfig(
-                memory, commit, newCheckpoint, table, read, compaction, gc, journalRecordsPerEpoch, hedgeDelay);
+                memory, commit, newCheckpoint, table, read, compaction, gc, journalRecordsPerEpoch, store);
     }
 
     public ContainerConfig withTable(TableSettings newTable) {
         return new ContainerConfig(
-                memory, commit, checkpoint, newTable, read, compaction, gc, journalRecordsPerEpoch, hedgeDelay);
+                memory, commit, checkpoint, newTable, read, compaction, gc, journalRecordsPerEpoch, store);
     }
 
     public ContainerConfig withRead(ReadSettings newRead) {
         return new ContainerConfig(
-                memory, commit, checkpoint, table, newRead, compaction, gc, journalRecordsPerEpoch, hedgeDelay);
+                memory, commit, checkpoint, table, newRead, compaction, gc, journalRecordsPerEpoch, store);
     }
 
     public ContainerConfig withCompaction(CompactionSettings newCompaction) {
         return new ContainerConfig(
-                memory, commit, checkpoint, table, read, newCompaction, gc, journalRecordsPerEpoch, hedgeDelay);
+                memory, commit, checkpoint, table, read, newCompaction, gc, journalRecordsPerEpoch, store);
     }
 
     public ContainerConfig withGc(GcSettings newGc) {
         return new ContainerConfig(
-                memory, commit, checkpoint, table, read, compaction, newGc, journalRecordsPerEpoch, hedgeDelay);
+                memory, commit, checkpoint, table, read, compaction, newGc, journalRecordsPerEpoch, store);
     }
 
     public ContainerConfig withJournalRecordsPerEpoch(int newJournalRecordsPerEpoch) {
         return new ContainerConfig(
-                memory, commit, checkpoint, table, read, compaction, gc, newJournalRecordsPerEpoch, hedgeDelay);
+                memory, commit, checkpoint, table, read, compaction, gc, newJournalRecordsPerEpoch, store);
     }
 
     public ContainerConfig withHedgeDelay(@Nullable Duration newHedgeDelay) {
         return new ContainerConfig(
-                memory, commit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch, newHedgeDelay);
+                memory,
+                commit,
+                checkpoint,
+                table,
+                read,
+                compaction,
+                gc,
+                journalRecordsPerEpoch,
+                new SchedulerSettings(store.maxConnections(), newHedgeDelay));
     }
 }

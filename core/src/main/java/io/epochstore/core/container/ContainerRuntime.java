@@ -15,6 +15,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.maintenance.compaction.CompactionMemory;
+import io.epochstore.core.maintenance.gc.BatchBudget;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.TakeoverBudget;
@@ -23,9 +24,12 @@ import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitSchedule;
 import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.scheduler.StoreScheduler;
 import io.epochstore.objectstore.scheduler.StoreSchedulers;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -62,9 +66,11 @@ public final class ContainerRuntime implements ContainerFactory {
         this.containerCount = cluster.containerCount();
         MemoryPool memoryPool = MemoryPool.ofAllocator(memory.poolBytes(), allocator);
         var compactionMemory = new CompactionMemory(memoryPool, memory.appendBytes(), memory.compactionBytes());
+        var schedulers = new StoreSchedulers(buckets::getBucket, environment, config.store());
+        var probeSessions = new BucketSessions(schedulers, RetryPolicy.NONE);
         this.node = new NodeResources(
                 environment,
-                new BucketRouter(buckets, buckets::getBucket, environment.scheduler()),
+                new BucketRouter(buckets, probeSessions::getSession, environment.scheduler()),
                 buckets,
                 allocator,
                 cluster.clusterId(),
@@ -79,7 +85,8 @@ public final class ContainerRuntime implements ContainerFactory {
                 new RowCacheBudget(memory.rowCacheBytes()),
                 MemoryBudget.createStandalone(memory.tableWriteBytes()),
                 new TakeoverBudget(memory.takeoverBytes()),
-                new StoreSchedulers(buckets::getBucket, environment, config.hedgeDelay()),
+                schedulers,
+                new BatchBudget(config.gc()),
                 new CommitSchedule(config.commit().policy(), environment));
     }
 
@@ -105,6 +112,11 @@ public final class ContainerRuntime implements ContainerFactory {
         return node.environment()
                 .scheduler()
                 .fork("read-claim", () -> EpochRecord.read(store, epoch).map(EpochRecord::getClaim));
+    }
+
+    @Override
+    public List<StoreScheduler.Load> getStoreLoads() {
+        return node.schedulers().getLoads();
     }
 
     @Override

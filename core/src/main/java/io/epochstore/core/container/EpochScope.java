@@ -15,6 +15,7 @@ import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.state.epoch.DamageRegistry;
 import io.epochstore.objectstore.BucketRouter;
+import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Environment;
@@ -37,7 +38,7 @@ final class EpochScope {
     private final String nodeId;
     private final TaskScope tasks;
     private final Environment environment;
-    private final EpochSessions sessions;
+    private final BucketSessions sessions;
     private final DamageRegistry damage;
     private final ContainerStore store;
     private final TableStore tableStore;
@@ -51,7 +52,7 @@ final class EpochScope {
         nodeId = node.nodeId();
         tasks = new TaskScope(RequestTag.propagateThrough(node.environment().scheduler()));
         environment = node.environment().withScheduler(tasks);
-        sessions = new EpochSessions(node.schedulers());
+        sessions = new BucketSessions(node.schedulers(), RetryPolicy.UNLIMITED);
         damage = new DamageRegistry(containerId, environment.clock());
         var objects = new BucketRouter(node.buckets(), sessions::getSession, tasks);
         store = new ContainerStore(
@@ -85,7 +86,7 @@ final class EpochScope {
         return damage;
     }
 
-    EpochSessions getSessions() {
+    BucketSessions getSessions() {
         return sessions;
     }
 

@@ -4,6 +4,7 @@ import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.maintenance.compaction.CompactionMemory;
+import io.epochstore.core.maintenance.gc.BatchBudget;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.write.checkpoint.DirectChunkPolicy;
@@ -38,4 +39,5 @@ record NodeResources(
         MemoryBudget tableWriteBudget,
         TakeoverBudget takeoverBudget,
         StoreSchedulers schedulers,
+        BatchBudget gcBudget,
         CommitSchedule commitSchedule) {}

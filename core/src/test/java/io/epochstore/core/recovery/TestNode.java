@@ -24,7 +24,7 @@ import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation.TruncateSegment;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.scheduler.StoreScheduler;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
@@ -58,8 +58,13 @@ final class TestNode {
         environment = process.getEnvironment();
         scheduler = environment.scheduler();
         executor = scheduler.newSerialExecutor();
-        var objects = new RetryingObjectStore(
-                fixture.store.connect(process, new TrackingAllocator()), environment, RetryPolicy.UNLIMITED);
+        // Without a connection limit or hedges, the tests count the requests and round trips of the protocol alone.
+        var objects = new StoreScheduler(
+                        fixture.store.connect(process, new TrackingAllocator()),
+                        environment,
+                        () -> Integer.MAX_VALUE,
+                        Duration.ofDays(1))
+                .openSession(RetryPolicy.UNLIMITED);
         store = new ContainerStore(
                 objects, TakeoverFixture.CLUSTER_ID, TakeoverFixture.CONTAINER_ID, Rereader.withBackoff(environment));
         takeover = new Takeover(store, environment);

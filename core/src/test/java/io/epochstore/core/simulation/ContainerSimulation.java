@@ -241,7 +241,10 @@ final class ContainerSimulation {
                     node.process().getName(),
                     node.allocator().getLiveBufferCount(),
                     node.runtime().getAppendBudget().getUsedBytes()
-                            + node.runtime().getTakeoverUsage().usedBytes()));
+                            + node.runtime().getTakeoverUsage().usedBytes(),
+                    node.runtime().getStoreLoads().stream()
+                            .mapToInt(load -> load.inFlightCount() + load.queuedCount())
+                            .sum()));
         }
     }
 

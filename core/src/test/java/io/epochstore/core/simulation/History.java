@@ -156,7 +156,7 @@ final class History {
     record OrphanSurvivedAudit(String key) implements Event {}
 
     /** What a node still held after its containers had closed. */
-    record NodeStopped(String name, long liveBufferCount, long chargedBytes) implements Event {}
+    record NodeStopped(String name, long liveBufferCount, long chargedBytes, int storeRequestCount) implements Event {}
 
     private final List<Event> events = new ArrayList<>();
     private final Multiset<RarePath> rarePaths = EnumMultiset.create(RarePath.class);

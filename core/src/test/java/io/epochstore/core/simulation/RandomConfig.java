@@ -9,6 +9,7 @@ import io.epochstore.core.read.range.ReadSettings;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.core.write.commit.CommitPolicy;
 import io.epochstore.core.write.commit.CommitSettings;
+import io.epochstore.objectstore.scheduler.SchedulerSettings;
 import io.epochstore.simulator.RandomChoices;
 import java.time.Duration;
 import java.util.List;
@@ -70,6 +71,6 @@ final class RandomConfig {
                         List.of(choices.drawDuration(200, 2000), Duration.ofSeconds(10), Duration.ofMinutes(1)),
                         choices.drawDuration(500, 4000)),
                 choices.drawMagnitude(24, 400),
-                null);
+                new SchedulerSettings(choices.drawMagnitude(16, 448), null));
     }
 }

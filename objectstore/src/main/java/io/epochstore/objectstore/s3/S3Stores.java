@@ -6,9 +6,9 @@ import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
 import io.epochstore.objectstore.http.HttpTransport;
 import io.epochstore.objectstore.http.Origins;
+import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.eventloop.EventLoopPool;
@@ -152,7 +152,7 @@ public final class S3Stores implements AutoCloseable {
     }
 
     private ObjectStore addRetries(ObjectStore delegate) {
-        return new RetryingObjectStore(delegate, environment, RetryPolicy.BOUNDED);
+        return StoreSession.openStandalone(delegate, environment, RetryPolicy.BOUNDED);
     }
 
     private List<String> inspectBuckets(Function<BucketClient, List<String>> inspection) {

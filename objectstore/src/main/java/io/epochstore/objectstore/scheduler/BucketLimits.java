@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How much may be sent to one bucket: connections, bytes in flight, request rates and keys per DELETE. Not thread-safe. */
 final class BucketLimits {
-    /** A failure after this long counts as a timeout. A DELETE grows only while it is faster. */
+    /** A failure after this long counts as a timeout. After a success that took as long, DELETEs grow cautiously. */
     private static final long SLOW_ATTEMPT_NANOS = 5_000_000_000L;
 
     /** One DELETE takes the tokens of at most this period, during which log PUTs may have to wait. */
@@ -39,7 +39,7 @@ final class BucketLimits {
     }
 
     StoreScheduler.Load getLoad(int queuedCount) {
-        return new StoreScheduler.Load(inFlight.size(), queuedCount, getWriteRate(), transfers.getLimitBytes());
+        return new StoreScheduler.Load(inFlight.size(), queuedCount, writeRate.isLimited() || totalRate.isLimited());
     }
 
     int getMaxDeleteKeys() {
@@ -130,8 +130,9 @@ final class BucketLimits {
     private void adaptDeleteSize(int keyCount, @Nullable Kind failure, boolean slow) {
         if (slow && failure == Kind.TRANSIENT) {
             maxDeleteKeys = Math.clamp(keyCount / 4, 1, maxDeleteKeys);
-        } else if (!slow && failure == null) {
-            maxDeleteKeys = Math.clamp(keyCount + keyCount / 2 + 1L, maxDeleteKeys, ObjectStore.MAX_DELETE_KEYS);
+        } else if (failure == null) {
+            maxDeleteKeys =
+                    Math.clamp(keyCount + keyCount / (slow ? 8 : 2) + 1L, maxDeleteKeys, ObjectStore.MAX_DELETE_KEYS);
         }
     }
 }

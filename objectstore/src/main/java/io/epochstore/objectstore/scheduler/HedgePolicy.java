@@ -1,6 +1,7 @@
 package io.epochstore.objectstore.scheduler;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * copies. Copies are paid from budgets that only answers fill, and appends and takeovers have one of their own.
  */
 final class HedgePolicy {
+    /** A fixed delay that disables hedging. */
+    static final Duration NEVER = ChronoUnit.FOREVER.getDuration();
+
     private static final int MEDIAN_MULTIPLE = 3;
 
     /** The delay of an urgent request before any latency is known. */
@@ -36,6 +40,7 @@ final class HedgePolicy {
     boolean allowsCopy(Request<?> request) {
         Budget budget = getBudget(request);
         return isHedgeable(request)
+                && !NEVER.equals(fixedDelay)
                 && request.inFlightCount < budget.maxCopies
                 && request.sizeBytes <= budget.maxSizeBytes;
     }

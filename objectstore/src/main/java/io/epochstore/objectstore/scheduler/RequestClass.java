@@ -14,7 +14,7 @@ public enum RequestClass {
     QUERY(1.5, 2),
     /** Catch-up and replay. */
     BULK_READ(1, 2),
-    COMPACTION(0.5, 0.5),
+    COMPACTION(0.5, 1.5),
     /** Collection, retention and the audit. */
     MAINTENANCE(0.25, 0.5);
 

@@ -60,7 +60,8 @@ final class SplitDeletion {
     private List<Request.Delete> submitRound() {
         int maxKeyCount = session.scheduler.getMaxDeleteKeys();
         List<Request.Delete> requests = new ArrayList<>();
-        while (requests.size() < REQUESTS_PER_ROUND && !unsentKeys.isEmpty()) {
+        // At the lowest rates, further requests would only wait in the queue.
+        while (requests.size() < Math.min(maxKeyCount, REQUESTS_PER_ROUND) && !unsentKeys.isEmpty()) {
             List<String> keys = Stream.generate(unsentKeys::removeFirst)
                     .limit(Math.min(maxKeyCount, unsentKeys.size()))
                     .toList();

@@ -33,9 +33,6 @@ import org.slf4j.LoggerFactory;
  * backoffs, hedge delays and rates. The bucket and the callers' callbacks are never called under the lock.
  */
 public final class StoreScheduler {
-    /** The connections of one process. With its health probes, it stays below 512. */
-    public static final int MAX_CONNECTIONS = 448;
-
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreScheduler.class);
 
     private static final int FAILURES_BEFORE_PROBING = 2;
@@ -49,13 +46,8 @@ public final class StoreScheduler {
 
     private static final long MIN_TIMER_DELAY_NANOS = 2_000_000;
 
-    /**
-     * The current use of a bucket.
-     *
-     * @param maxWritesPerSecond infinite unless the store has throttled recently
-     * @param maxTransferBytes the limit on the bytes in flight of readers and compaction
-     */
-    public record Load(int inFlightCount, int queuedCount, double maxWritesPerSecond, long maxTransferBytes) {}
+    /** The current use of a bucket, which is {@code rateLimited} if it has throttled recently. */
+    public record Load(int inFlightCount, int queuedCount, boolean rateLimited) {}
 
     private final ObjectStore bucket;
     private final Environment environment;
@@ -92,7 +84,6 @@ public final class StoreScheduler {
      * Creates a scheduler. It has nothing to close.
      *
      * @param bucket makes one attempt for each call
-     * @param environment its scheduler must not be cancellable, since a cancelled read would leak its result
      * @param hedgeDelay replaces the delay that follows the measured latency
      */
     public StoreScheduler(
@@ -104,11 +95,6 @@ public final class StoreScheduler {
         this.hedges = new HedgePolicy(hedgeDelay);
     }
 
-    /** Returns the only session of a new scheduler, for a caller that shares {@code bucket} with no container. */
-    public static StoreSession openStandaloneSession(ObjectStore bucket, Environment environment, RetryPolicy retries) {
-        return new StoreScheduler(bucket, environment, () -> MAX_CONNECTIONS, null).openSession(retries);
-    }
-
     /** Returns a view of the bucket that gets an equal share of each class, such as that of one container. */
     public StoreSession openSession(RetryPolicy retries) {
         return new StoreSession(this, bucket, environment, retries);
@@ -116,6 +102,7 @@ public final class StoreScheduler {
 
     public synchronized Load getLoad() {
 
+        refillTokens(environment.clock().nanoTime());
         return limits.getLoad(queue.getRequestCount());
     }
 
@@ -150,13 +137,18 @@ public final class StoreScheduler {
             session.hasPermit = false;
             return startAttempt(request, nowNanos);
         }
-        limits.refillTokens(nowNanos, queue.getAppendWaitNanos(nowNanos));
+        refillTokens(nowNanos);
         if (queue.getRequestCount() == 0 && limits.canStart(request, true)) {
             limits.takeTokens(request);
             return startAttempt(request, nowNanos);
         }
         setState(request, State.QUEUED);
         return this::dispatchRequests;
+    }
+
+    @GuardedBy("this")
+    private void refillTokens(long nowNanos) {
+        limits.refillTokens(nowNanos, queue.getAppendWaitNanos(nowNanos));
     }
 
     /** Sends queued requests until the limits allow no more. */
@@ -171,7 +163,7 @@ public final class StoreScheduler {
             return null;
         }
         long nowNanos = environment.clock().nanoTime();
-        limits.refillTokens(nowNanos, queue.getAppendWaitNanos(nowNanos));
+        refillTokens(nowNanos);
         Request<?> request = queue.selectRequest(limits);
         dispatching = request != null;
         if (request == null) {

@@ -9,6 +9,7 @@ import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import java.util.EnumSet;
@@ -48,6 +49,12 @@ public final class StoreSession extends ForwardingObjectStore {
         this.scheduler = scheduler;
         this.environment = environment;
         this.retries = retries;
+    }
+
+    /** Returns the only session of a new scheduler that does not hedge, for a command or for a node's rare requests. */
+    public static StoreSession openStandalone(ObjectStore store, Environment environment, RetryPolicy retries) {
+        return new StoreScheduler(store, environment, SchedulerSettings.DEFAULT::maxConnections, HedgePolicy.NEVER)
+                .openSession(retries);
     }
 
     @Override
@@ -113,6 +120,12 @@ public final class StoreSession extends ForwardingObjectStore {
     }
 
     private <T> T awaitResult(Request<T> request) {
-        return environment.scheduler().await(scheduler.submitRequest(request));
+        try {
+            return environment.scheduler().await(scheduler.submitRequest(request));
+        } catch (CancellationException cancellation) {
+            request.cancel(false);
+            Futures.addCallback(request, request::discardResult, _ -> {});
+            throw cancellation;
+        }
     }
 }

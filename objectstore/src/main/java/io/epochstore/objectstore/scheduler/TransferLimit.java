@@ -54,10 +54,6 @@ final class TransferLimit {
         windowStartNanos = nowNanos;
     }
 
-    long getLimitBytes() {
-        return limitBytes;
-    }
-
     boolean hasCapacity(long sizeBytes) {
         return inFlightBytes + sizeBytes <= limitBytes;
     }

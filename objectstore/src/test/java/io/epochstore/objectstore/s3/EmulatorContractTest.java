@@ -13,7 +13,7 @@ import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -77,7 +77,7 @@ class EmulatorContractTest extends ObjectStoreContract {
     void asyncCreateIsRetriedAfterLostResponse() {
         assertThat(store.exists("c0/key")).isFalse();
         injectOnce(new FaultAction.LoseResponse());
-        var retrying = new RetryingObjectStore(store, environment, RetryPolicy.BOUNDED);
+        var retrying = StoreSession.openStandalone(store, environment, RetryPolicy.BOUNDED);
         assertThat(createAsync(retrying, environment.scheduler())).isEqualTo(CreateResult.ALREADY_EXISTS);
     }
 

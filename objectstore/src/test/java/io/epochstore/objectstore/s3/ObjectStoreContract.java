@@ -12,7 +12,7 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.ByteBuf;
@@ -48,7 +48,7 @@ abstract class ObjectStoreContract {
     void openStore() {
         stores = open(getBuckets().stream().map(uri -> uri.appendPrefix(prefix)).toList());
         store = stores.getStore();
-        retryingStore = new RetryingObjectStore(store, environment, RetryPolicy.BOUNDED);
+        retryingStore = StoreSession.openStandalone(store, environment, RetryPolicy.BOUNDED);
     }
 
     @AfterEach

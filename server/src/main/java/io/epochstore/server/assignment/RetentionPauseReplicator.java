@@ -10,7 +10,7 @@ import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.CoalescingTask;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.TaskScope;
@@ -49,7 +49,7 @@ public final class RetentionPauseReplicator implements AutoCloseable {
         this.tasks = new TaskScope(environment.scheduler());
         this.rereader = Rereader.withBackoff(environment.withScheduler(tasks));
         this.records = new RetentionPauseRecords(
-                new RetryingObjectStore(store, environment.withScheduler(tasks), RetryPolicy.BOUNDED), clusterId);
+                StoreSession.openStandalone(store, environment.withScheduler(tasks), RetryPolicy.BOUNDED), clusterId);
         this.replicationTask = new CoalescingTask(
                 MoreExecutors.newSequentialExecutor(task -> tasks.start("retention-pause", task)),
                 this::replicateOrReschedule,

@@ -4,7 +4,7 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
 import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
@@ -62,7 +62,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
         this.tasks = new TaskScope(environment.scheduler());
         Environment scoped = environment.withScheduler(tasks);
         List<ObjectStore> retryingBuckets = buckets.stream()
-                .<ObjectStore>map(bucket -> new RetryingObjectStore(bucket, scoped, RetryPolicy.BOUNDED))
+                .<ObjectStore>map(bucket -> StoreSession.openStandalone(bucket, scoped, RetryPolicy.BOUNDED))
                 .toList();
         this.context = new IdentityContext(self, clusterId, retryingBuckets, coordinator, scoped);
         this.copyCheck = new CopyCheck(context);

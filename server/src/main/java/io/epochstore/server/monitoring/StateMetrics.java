@@ -2,6 +2,7 @@ package io.epochstore.server.monitoring;
 
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.GcStatus;
+import io.epochstore.objectstore.scheduler.StoreScheduler.Load;
 import io.epochstore.protocol.v1.DamageReport;
 import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.StoreHealth;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 
 /** The metrics that a scrape computes from the node's state. They cost nothing between scrapes. Not thread-safe. */
@@ -70,6 +72,12 @@ final class StateMetrics {
                 "queued.takeovers",
                 "Takeovers that wait for memory to start",
                 () -> node.context().factory().getTakeoverUsage().queuedCount());
+        addStoreGauge("store.requests.in.flight", "Store requests that hold a connection", Load::inFlightCount);
+        addStoreGauge("store.requests.queued", "Store requests that wait for their turn", Load::queuedCount);
+        addStoreGauge(
+                "store.throttled.buckets",
+                "Buckets whose throttling limits the node's request rate",
+                load -> toNumber(load.rateLimited()));
         new JvmMemoryMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
@@ -103,6 +111,15 @@ final class StateMetrics {
 
     private void addNodeGauge(String name, String description, Supplier<Number> value) {
         Gauge.builder("epochstore." + name, value).description(description).register(registry);
+    }
+
+    private void addStoreGauge(String name, String description, ToDoubleFunction<Load> valueOfBucket) {
+        addNodeGauge(
+                name,
+                description,
+                () -> node.context().factory().getStoreLoads().stream()
+                        .mapToDouble(valueOfBucket)
+                        .sum());
     }
 
     private void addDamageGauge(String name, String description, ToIntFunction<DamageReport> getCount) {

@@ -10,7 +10,7 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.TaskScope;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -83,7 +83,7 @@ class SimulatedObjectStoreTest {
     }
 
     private ObjectStore connectWithRetries(Environment environment) {
-        return new RetryingObjectStore(
+        return StoreSession.openStandalone(
                 store.connect("client", environment, allocator), environment, RetryPolicy.UNLIMITED);
     }
 }

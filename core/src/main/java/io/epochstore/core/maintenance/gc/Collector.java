@@ -11,6 +11,7 @@ import io.epochstore.core.write.checkpoint.DurableVersion;
 import io.epochstore.core.write.checkpoint.Urgency;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Backoff;
 import java.time.Duration;
 import java.util.List;
@@ -37,8 +38,15 @@ public final class Collector {
     /** Constant, because an exponential backoff would let one failed key in every request stall the collector. */
     private static final Duration PARTIAL_FAILURE_DELAY = Duration.ofSeconds(2);
 
+    /** Older garbage competes with appends as an equal, which bounds the backlog under lasting throttling. */
+    private static final Duration PROMOTION_AGE = Duration.ofMinutes(3);
+
+    /** Fewer deletions of a failed batch do not justify a publication of their own, which makes requests and garbage too. */
+    private static final int MIN_URGENT_KEYS = 32;
+
     private final MaintenanceContext context;
     private final GcSettings settings;
+    private final BatchBudget.Job batches;
     private final MaintenanceLoop loop;
     private final AtomicLong collectedCount = new AtomicLong();
     private volatile GarbageBacklog backlog = GarbageBacklog.EMPTY;
@@ -58,9 +66,10 @@ public final class Collector {
         FULL
     }
 
-    public Collector(MaintenanceContext context, GcSettings settings) {
+    public Collector(MaintenanceContext context, GcSettings settings, BatchBudget budget) {
         this.context = context;
         this.settings = settings;
+        this.batches = budget.new Job();
         this.loop = new MaintenanceLoop("collection", context);
     }
 
@@ -153,21 +162,27 @@ public final class Collector {
     }
 
     private BatchResult collectBatch() {
+        return batches.runBatch(this::collectRows, BatchResult.FULL);
+    }
+
+    private BatchResult collectRows(int maxRows) {
         if (updateBacklog().chunkCount() == 0) {
             nextSequence = 0;
             return BatchResult.EMPTY;
         }
         // Recording a batch adds journal records and table chunks, with which a small limit would never catch up.
-        int maxJournalKeys = Math.max(settings.batchSize(), ObjectStore.MAX_DELETE_KEYS);
+        int maxJournalKeys = Math.max(maxRows, ObjectStore.MAX_DELETE_KEYS);
         DeletionBatch batch = context.host()
-                .readDurable(version -> DeletionBatch.readMarks(
-                        version, maxJournalKeys, nextSequence, settings.batchSize(), this::isReachable));
+                .readDurable(version ->
+                        DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, maxRows, this::isReachable));
         if (batch.isEmpty() && nextSequence == 0) {
             return BatchResult.EMPTY;
         }
         confirmMarks(batch.version());
-        boolean hasMoreRows = batch.rows().size() == settings.batchSize();
-        DeletionOutcome outcome = DeletionOutcome.deleteKeys(context, batch.formatKeys());
+        boolean hasMoreRows = batch.rows().size() == maxRows;
+        boolean overdue = backlog.oldestMarkTimeMillis() < context.getTimeMillis() - PROMOTION_AGE.toMillis();
+        DeletionOutcome outcome = (overdue ? RequestClass.PROMOTED : RequestClass.MAINTENANCE)
+                .call(() -> DeletionOutcome.deleteKeys(context, batch.formatKeys()));
         Optional<ObjectStoreException> failure = outcome.failure();
         boolean full =
                 !outcome.isComplete() || hasMoreRows || batch.journalKeys().size() == maxJournalKeys;
@@ -178,8 +193,10 @@ public final class Collector {
         if (!deleted.isEmpty()) {
             collectedCount.addAndGet(
                     deleted.journalKeys().size() + (long) deleted.rows().size());
-            loop.commitTransaction(
-                    full || failure.isPresent() ? Urgency.IMMEDIATE : Urgency.NEXT_CHECKPOINT, deleted::removeMarks);
+            boolean urgent = outcome.isComplete()
+                    ? full || failure.isPresent()
+                    : outcome.deletedKeys().size() >= MIN_URGENT_KEYS;
+            loop.commitTransaction(urgent ? Urgency.IMMEDIATE : Urgency.NEXT_CHECKPOINT, deleted::removeMarks);
             updateBacklog();
         }
         if (failure.isPresent()) {

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * The pacing of retention, marking, collection and the audit.
  *
  * @param interval the delay between passes of retention, marking and collection that find no backlog
- * @param batchSize the most rows or keys that one pass processes
+ * @param batchSize the rows or keys that one pass processes, unless a backlog makes {@link BatchBudget} change that
  * @param maxClockSkew the difference between the node's and the store's clocks above which nothing expires by age
  * @param fencedEpochAuditDelays the increasing delays after a takeover at which the fenced epoch is audited
  * @param auditRotationInterval the delay between two steps of the audit of all epochs

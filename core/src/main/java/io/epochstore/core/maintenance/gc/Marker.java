@@ -21,6 +21,7 @@ public final class Marker {
 
     private final MaintenanceContext context;
     private final GcSettings settings;
+    private final BatchBudget.Job batches;
     private final MaintenanceLoop loop;
     private final Runnable onMarked;
     private volatile boolean pendingMarks = true;
@@ -35,10 +36,11 @@ public final class Marker {
     private long nextSegmentId;
 
     /** Creates a marker that calls {@code onMarked}, which may block, when a batch is durable. */
-    public Marker(MaintenanceContext context, GcSettings settings, Runnable onMarked) {
+    public Marker(MaintenanceContext context, GcSettings settings, BatchBudget budget, Runnable onMarked) {
         this.onMarked = onMarked;
         this.context = context;
         this.settings = settings;
+        this.batches = budget.new Job();
         this.loop = new MaintenanceLoop("marking", context);
         this.sweepVersion = context.host().getDurableVersion().journal();
     }
@@ -73,6 +75,10 @@ public final class Marker {
 
     /** Returns whether the sweep has more segments. */
     private boolean markBatch() {
+        return batches.runBatch(this::markRows, true);
+    }
+
+    private boolean markRows(int maxRows) {
         JournalState journal = context.host().getDurableVersion().journal();
         List<Long> segmentIds = context.host()
                 .readDurable(version -> version.metadata()
@@ -87,11 +93,13 @@ public final class Marker {
         if (segmentIds.isEmpty()) {
             return false;
         }
-        int expectedCount = context.host().readDurable(version -> prefetchByDryRun(version.metadata(), segmentIds));
+        int expectedCount =
+                context.host().readDurable(version -> prefetchByDryRun(version.metadata(), segmentIds, maxRows));
         boolean fullPage = segmentIds.size() == MAX_BATCH_SEGMENTS;
         Urgency urgency = fullPage || expectedCount < segmentIds.size() ? Urgency.IMMEDIATE : Urgency.NEXT_CHECKPOINT;
         var finishedCount = new AtomicInteger();
-        loop.commitTransaction(urgency, transaction -> finishedCount.set(markSegments(transaction.rows(), segmentIds)));
+        loop.commitTransaction(
+                urgency, transaction -> finishedCount.set(markSegments(transaction.rows(), segmentIds, maxRows)));
         onMarked.run();
 
         if (finishedCount.get() < segmentIds.size()) {
@@ -105,17 +113,17 @@ public final class Marker {
     }
 
     /** Marks in a batch that is discarded. That fills the block cache: a table read in the transaction delays checkpoints. */
-    private int prefetchByDryRun(MetadataView rows, List<Long> segmentIds) {
+    private int prefetchByDryRun(MetadataView rows, List<Long> segmentIds, int maxRows) {
         context.lookUpInParallel(
                 "marking-prefetch",
                 segmentIds,
                 segmentId -> rows.getSegment(segmentId)
                         .flatMap(_ -> rows.findExtent(
                                 segmentId, rows.getProgress(segmentId).markedOffset())));
-        return markSegments(rows.newBatch(), segmentIds);
+        return markSegments(rows.newBatch(), segmentIds, maxRows);
     }
 
-    private int markSegments(MetadataBatch rows, List<Long> segmentIds) {
-        return MarkingBatch.markSegments(rows, segmentIds, settings.batchSize(), context.getTimeMillis());
+    private int markSegments(MetadataBatch rows, List<Long> segmentIds, int maxRows) {
+        return MarkingBatch.markSegments(rows, segmentIds, maxRows, context.getTimeMillis());
     }
 }

@@ -4,7 +4,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.RetryingObjectStore;
+import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Environment;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
@@ -36,7 +36,7 @@ public final class TableFixture {
         this.environment = environment;
         this.settings = settings;
         objects = new SimulatedObjectStore(simulation);
-        var retrying = new RetryingObjectStore(
+        var retrying = StoreSession.openStandalone(
                 objects.connect("node", environment, allocator), environment, RetryPolicy.UNLIMITED);
         containerStore = new ContainerStore(retrying, new UUID(1, 2), CONTAINER_ID);
         resetCache(64 << 20);

@@ -4,6 +4,7 @@ import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.objectstore.scheduler.SchedulerSettings;
 import io.epochstore.objectstore.scheduler.StoreScheduler;
 import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Environment;
@@ -59,7 +60,7 @@ final class ModelCluster {
         this.tasks = new TaskScope(environment.scheduler());
         this.bucket = new ModelBucket(simulation, environment.scheduler());
         for (int node = 0; node < NODE_COUNT; node++) {
-            var scheduler = new StoreScheduler(bucket, environment, () -> StoreScheduler.MAX_CONNECTIONS, null);
+            var scheduler = new StoreScheduler(bucket, environment, SchedulerSettings.DEFAULT::maxConnections, null);
             for (int index = 0; index < CONTAINERS_PER_NODE; index++) {
                 long phaseMillis = node * TICK_MILLIS / NODE_COUNT;
                 containers.add(new ModelContainer(scheduler.openSession(RetryPolicy.UNLIMITED), phaseMillis));

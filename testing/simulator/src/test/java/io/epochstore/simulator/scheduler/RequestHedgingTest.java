@@ -9,6 +9,7 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.scheduler.SchedulerSettings;
 import io.epochstore.objectstore.scheduler.StoreScheduler;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.SimulatedObjectStore;
@@ -135,8 +136,12 @@ class RequestHedgingTest {
         var allocator = new TrackingAllocator();
         var duration = new AtomicReference<Duration>();
         simulation.run(environment -> {
-            var client = StoreScheduler.openStandaloneSession(
-                    store.connect("client", environment, allocator), environment, RetryPolicy.BOUNDED);
+            var client = new StoreScheduler(
+                            store.connect("client", environment, allocator),
+                            environment,
+                            SchedulerSettings.DEFAULT::maxConnections,
+                            null)
+                    .openSession(RetryPolicy.BOUNDED);
             requests.sendRequests(client, environment.scheduler(), allocator);
             duration.set(simulation.getElapsedTime());
             environment.scheduler().sleep(STALL.multipliedBy(2));

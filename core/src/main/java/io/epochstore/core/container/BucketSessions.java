@@ -10,12 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** One epoch's session in each bucket that it has used. Thread-safe. */
-final class EpochSessions {
+/** The sessions of one caller, such as an epoch, in each bucket that it has used. Thread-safe. */
+final class BucketSessions {
     private static final double PROMOTION_LOG_FRACTION = 0.625;
     private static final double PROMOTION_FREE_FRACTION = 0.2;
 
     private final StoreSchedulers schedulers;
+    private final RetryPolicy retries;
 
     @GuardedBy("this")
     private final Map<Integer, StoreSession> sessions = new TreeMap<>();
@@ -26,14 +27,15 @@ final class EpochSessions {
     @GuardedBy("this")
     private boolean closed;
 
-    EpochSessions(StoreSchedulers schedulers) {
+    BucketSessions(StoreSchedulers schedulers, RetryPolicy retries) {
+        this.retries = retries;
         this.schedulers = schedulers;
     }
 
     synchronized StoreSession getSession(int bucketIndex) {
         StoreSession session = sessions.get(bucketIndex);
         if (session == null) {
-            session = schedulers.getScheduler(bucketIndex).openSession(RetryPolicy.UNLIMITED);
+            session = schedulers.getScheduler(bucketIndex).openSession(retries);
             session.setPromoted(RequestClass.CHECKPOINT, checkpointsPromoted);
             if (closed) {
                 session.close();

@@ -1,0 +1,213 @@
+package io.epochstore.simulator.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectStoreException.Kind;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.objectstore.scheduler.RequestTag;
+import io.epochstore.objectstore.scheduler.StoreScheduler;
+import io.epochstore.objectstore.scheduler.StoreSession;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.simulator.SimulatedObjectStore;
+import io.epochstore.simulator.Simulation;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.TrackingAllocator;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StoreSchedulerTest {
+    private static final int MAX_CONNECTIONS = 12;
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedObjectStore store = new SimulatedObjectStore(simulation);
+    private final TrackingAllocator allocator = new TrackingAllocator();
+    private final List<String> sentKeys = new ArrayList<>();
+    private StoreFault fault = new StoreFault.None();
+
+    @Test
+    void stalledRequestsAndTheirCopiesStayWithinTheConnections() {
+        runNode(node -> {
+            var release = new CompletableFuture<Void>();
+            fault = new StoreFault.Hold(release);
+            CompletableFuture<?> reads = node.startReads(node.openSession(), RequestClass.APPEND, "key", 100);
+
+            node.sleepSeconds(10);
+            assertThat(sentKeys).hasSize(MAX_CONNECTIONS);
+            CompletableFuture<Void> permit = node.openSession().acquireCreatePermit("log");
+            assertThat(permit).isNotDone();
+
+            release.complete(null);
+            node.tasks.await(CompletableFuture.allOf(reads, permit));
+        });
+    }
+
+    @Test
+    void stalledReadersLeaveConnectionsForEveryOtherClass() {
+        runNode(node -> {
+            fault = new StoreFault.Delay(Duration.ofSeconds(20));
+            StoreSession session = node.openSession();
+            var _ = node.startReads(session, RequestClass.BULK_READ, "bulk", 100);
+            node.sleepSeconds(5);
+
+            var _ = node.startReads(session, RequestClass.MAINTENANCE, "audit", 1);
+            var _ = node.startReads(session, RequestClass.APPEND, "row", 1);
+
+            assertThat(sentKeys.size() + 2).isEqualTo(node.scheduler.getLoad().inFlightCount());
+            assertThat(session.acquireCreatePermit("log")).isCompleted();
+            session.close();
+        });
+    }
+
+    @Test
+    void lowestClassProgressesWhileTheHighestHasABacklog() {
+        runNode(node -> {
+            StoreSession session = node.openSession();
+            CompletableFuture<?> rows = node.startReads(session, RequestClass.APPEND, "row", 2000);
+
+            node.tasks.await(node.startReads(session, RequestClass.MAINTENANCE, "audit", 20));
+
+            assertThat(Collections.frequency(sentKeys, "row")).isBetween(200, 1000);
+            node.tasks.await(rows);
+        });
+    }
+
+    @Test
+    void promotionAppliesToRequestsThatAlreadyWait() {
+        runNode(node -> {
+            StoreSession promoted = node.openSession();
+            CompletableFuture<?> others = CompletableFuture.allOf(IntStream.range(0, 20)
+                    .mapToObj(_ -> node.startReads(node.openSession(), RequestClass.CHECKPOINT, "other", 50))
+                    .toArray(CompletableFuture<?>[]::new));
+            CompletableFuture<?> reads = node.startReads(promoted, RequestClass.CHECKPOINT, "promoted", 50);
+
+            promoted.setPromoted(RequestClass.CHECKPOINT, true);
+
+            node.tasks.await(reads);
+            assertThat(Collections.frequency(sentKeys, "other")).isLessThan(50);
+            node.tasks.await(others);
+        });
+    }
+
+    @Test
+    void tenantGetsAnEqualShareHoweverManyContainersAnotherUses() {
+        runNode(node -> {
+            var heavy = new RequestTag(RequestClass.QUERY, "heavy");
+            List<StoreSession> sessions =
+                    IntStream.range(0, 10).mapToObj(_ -> node.openSession()).toList();
+            for (int index = 0; index < sessions.size(); index++) {
+                var _ = node.startReads(sessions.get(index), heavy, "heavy" + index, 100);
+            }
+
+            node.tasks.await(
+                    node.startReads(sessions.getFirst(), new RequestTag(RequestClass.QUERY, "light"), "light", 100));
+
+            assertThat(sentKeys).hasSizeBetween(200, 240);
+            assertThat(Collections.frequency(sentKeys, "heavy9")).isBetween(9, 14);
+            sessions.forEach(StoreSession::close);
+        });
+    }
+
+    @Test
+    void forkedTaskInheritsTheTag() {
+        runNode(node -> {
+            var tag = new RequestTag(RequestClass.QUERY, "tenant");
+            Scheduler tasks = RequestTag.propagateThrough(node.tasks);
+
+            assertThat(tasks.await(tag.call(() -> tasks.fork("child", RequestTag::getCurrent))))
+                    .isEqualTo(tag);
+        });
+    }
+
+    @Test
+    void cancellingOrClosingEndsTheRetriesAndReleasesTheContent() {
+        runNode(node -> {
+            fault = new StoreFault.Fail(Kind.TRANSIENT);
+            StoreSession closed = node.openSession();
+            ByteBuf content = allocator.buffer().writeByte(7);
+            var cancelledCreate = node.openSession().createAsync("cancelled", content, node.tasks);
+            var closedCreate = closed.createAsync("closed", content, node.tasks);
+            content.release();
+            node.sleepSeconds(30);
+            assertThat(content.refCnt()).isEqualTo(2);
+
+            cancelledCreate.cancel(false);
+            closed.close();
+
+            int sentCount = sentKeys.size();
+            node.sleepSeconds(30);
+            assertThat(sentKeys).hasSize(sentCount).hasSizeBetween(40, 100);
+            assertThat(closedCreate).isCancelled();
+            assertThat(closed.readAsync("key", ByteRange.all(), node.tasks)).isCancelled();
+        });
+    }
+
+    @Test
+    void deleteShrinksAfterATimeout() {
+        store.setLatencyModel(request -> Duration.ofSeconds(request.keys().size() > 50 ? 10 : 1));
+        runNode(node -> {
+            store.setFaultInjector(request -> request.keys().size() > 50 ? new StoreFault.Fail(Kind.TRANSIENT) : fault);
+            StoreSession session = node.openSession();
+            List<String> keys = new ArrayList<>(
+                    IntStream.range(0, 1000).mapToObj(Integer::toString).toList());
+
+            for (int call = 0; call < 20; call++) {
+                keys.removeAll(session.delete(keys).deletedKeys());
+            }
+
+            assertThat(keys).isEmpty();
+        });
+    }
+
+    private void runNode(Consumer<TestNode> scenario) {
+        store.setFaultInjector(request -> {
+            sentKeys.add(request.key());
+            return fault;
+        });
+        simulation.run(environment -> {
+            var node = new TestNode(environment);
+            scenario.accept(node);
+            node.sleepSeconds(60);
+            assertThat(node.scheduler.getLoad()).isEqualTo(new StoreScheduler.Load(0, 0, false));
+        });
+        allocator.assertNoLeaks();
+    }
+
+    private final class TestNode {
+        final Scheduler tasks;
+        final StoreScheduler scheduler;
+
+        TestNode(Environment environment) {
+            tasks = environment.scheduler();
+            scheduler = new StoreScheduler(
+                    store.connect("node", environment, allocator), environment, () -> MAX_CONNECTIONS, null);
+        }
+
+        StoreSession openSession() {
+            return scheduler.openSession(RetryPolicy.UNLIMITED);
+        }
+
+        CompletableFuture<?> startReads(StoreSession session, RequestClass requestClass, String key, int count) {
+            return startReads(session, new RequestTag(requestClass, ""), key, count);
+        }
+
+        CompletableFuture<?> startReads(StoreSession session, RequestTag tag, String key, int count) {
+            return CompletableFuture.allOf(IntStream.range(0, count)
+                    .mapToObj(_ -> tag.call(() -> session.readAsync(key, ByteRange.all(), tasks)))
+                    .toArray(CompletableFuture<?>[]::new));
+        }
+
+        void sleepSeconds(int seconds) {
+            tasks.sleep(Duration.ofSeconds(seconds));
+        }
+    }
+}
