@@ -48,7 +48,7 @@ final class AgedTables {
         fixture.scaleTables(scale);
         tables = fixture.createTableStore(32 << 20);
         dayMillis = LongRunFixture.DAY_MILLIS / scale;
-        originMillis = fixture.getTimeMillis() - (long) fixture.getOption("days") * dayMillis;
+        originMillis = fixture.getTimeMillis() - (long) (fixture.getOption("days") * dayMillis);
         policy = new RetentionPolicy(LongRunFixture.RETENTION_DAYS * dayMillis, 0);
         for (double rate : FleetContainerLoad.computeRates(fixture)) {
             segments.add(new Segment(segments.size(), rate));

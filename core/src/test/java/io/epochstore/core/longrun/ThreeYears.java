@@ -23,7 +23,6 @@ import java.util.function.ToLongFunction;
  */
 final class ThreeYears {
     private static final int SAMPLES_PER_YEAR = 24;
-    private static final int SAMPLE_COUNT = 3 * SAMPLES_PER_YEAR;
 
     /** Backlogs vary within seconds, so each sample averages this many readings. */
     private static final int READINGS_PER_SAMPLE = 16;
@@ -83,7 +82,7 @@ final class ThreeYears {
     void verifySteadyState() {
         List<Sample> samples = new ArrayList<>();
         System.out.println(CSV_HEADER);
-        while (samples.size() < SAMPLE_COUNT) {
+        while (samples.size() < fixture.findOption("years").orElse(3.0) * SAMPLES_PER_YEAR) {
             samples.add(measureSample());
             System.out.println(samples.getLast().formatCsv((double) samples.size() / SAMPLES_PER_YEAR));
         }
@@ -115,6 +114,7 @@ final class ThreeYears {
                 - store.getTraffic("PUT log").requestCount();
         long getCount = store.getTraffic("GET").requestCount();
         long durationMillis = fixture.getTimeMillis() - startMillis;
+        store.printDailyTraffic(durationMillis);
         return new Sample(
                 AgedTables.sumSizeBytes(fixture.readVersion().journal().tables()),
                 store.getKeys().size(),
