@@ -156,7 +156,8 @@ class BackpressureTest {
 
     @Test
     void fastCheckpointIsSplitIntoParallelChunks() {
-        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+        var onlyPacks = new CheckpointSettings(128_000_000, 128, Duration.ofSeconds(15), Integer.MAX_VALUE, 8);
+        runScenario(ContainerConfig.DEFAULT.withCheckpoint(onlyPacks), 1, cluster -> {
             Container container = cluster.openContainer("a");
             Writer writer = cluster.createSegment(container, "truck");
             var expected = new StringBuilder();

@@ -187,9 +187,13 @@ final class LongRunFixture {
 
     /** Opens the container on a new node, whose caches are empty. */
     void openContainer(TakeoverHint hint) {
-        container = new ContainerRuntime(environment, store, allocator, CLUSTER, "node-" + nodeCount++, config)
-                .createContainer(CONTAINER_ID);
+        container = createNode(1).createContainer(CONTAINER_ID);
         await(container.open(hint));
+    }
+
+    ContainerRuntime createNode(int containerCount) {
+        var cluster = new ClusterRecord(CLUSTER.clusterId(), containerCount, List.of("bucket"));
+        return new ContainerRuntime(environment, store, allocator, cluster, "node-" + nodeCount++, config);
     }
 
     void moveContainer() {

@@ -28,6 +28,7 @@ class LongRunTest {
         PACK_ROW_REWRITES(
                 "rankStride=25.6 rateDivisor=8 warmupHours=0.5 hours=0.5",
                 "warmupHours=0.04 hours=0.04 chunkDivisor=8"),
+        SATURATION("containers=32 segments=5000 rateMBps=1600 seconds=15 minSustainedMBps=750", null),
         FSCK_RATE("hours=3 tickMillis=2000", "hours=0.25"),
         FSCK_RESUME("hours=1 tickMillis=2000", "hours=0.15"),
         THREE_YEARS_TYPICAL("scale=128 byteDivisor=1024 appendBytes=256 tickMillis=8000", null),
@@ -53,6 +54,7 @@ class LongRunTest {
                 case RETENTION_RESCANS, SEGMENT_LISTING -> DailySegments::verifyIdleReadsAndListing;
                 case SMALL_CHUNKS -> CompactionScenarios::verifyChunkCount;
                 case PACK_ROW_REWRITES -> CompactionScenarios::verifyTableWrites;
+                case SATURATION -> fixture -> new SaturatedNode(fixture).verifySustainedRate();
                 case FSCK_RATE -> FsckScenarios::verifyRate;
                 case FSCK_RESUME -> FsckScenarios::verifyResumption;
                 case THREE_YEARS_TYPICAL, THREE_YEARS_HOTTEST -> fixture -> new ThreeYears(fixture).verifySteadyState();

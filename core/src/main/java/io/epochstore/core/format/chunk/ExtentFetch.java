@@ -14,6 +14,12 @@ import java.util.concurrent.Future;
 
 /** One asynchronous GET of whole extents of a chunk, with any gaps between them. It owns the response. Not thread-safe. */
 public final class ExtentFetch implements AutoCloseable {
+    /**
+     * The size at which packed extents are split, and up to which they share a request. Its transfer takes three times a
+     * request's latency, and ends before the transport's timeout even if the store is a hundred times slower.
+     */
+    public static final int MAX_REQUEST_BYTES = 6 << 20;
+
     private final UUID clusterId;
     private final int startPosition;
     private final CompletableFuture<Optional<ObjectContent>> response;

@@ -1,6 +1,7 @@
 package io.epochstore.core.maintenance.compaction;
 
 import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.chunk.ExtentFetch;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.metadata.ExtentRow;
 import java.util.ArrayList;
@@ -18,9 +19,6 @@ import java.util.Map;
 record ReadPlan(List<List<ChunkExtent>> requests, long sizeBytes) {
     /** Up to this many unneeded bytes between two extents cost less than a second request. */
     private static final int MAX_GAP_BYTES = 512 << 10;
-
-    /** Extents share a GET up to this size, whose transfer takes about three times the latency of a request. */
-    private static final int MAX_REQUEST_BYTES = 8 << 20;
 
     /** The limit on all gaps, relative to the needed bytes. Gaps occupy memory until the batch ends. */
     private static final double MAX_GAP_FRACTION = 0.25;
@@ -48,7 +46,8 @@ record ReadPlan(List<List<ChunkExtent>> requests, long sizeBytes) {
                         sorted.get(index).position() - sorted.get(index - 1).getEndPosition();
                 int requestBytes = sorted.get(index).getEndPosition()
                         - sorted.get(firstIndex).position();
-                if (gapBytes <= Math.min(MAX_GAP_BYTES, remainingGapBytes) && requestBytes <= MAX_REQUEST_BYTES) {
+                if (gapBytes <= Math.min(MAX_GAP_BYTES, remainingGapBytes)
+                        && requestBytes <= ExtentFetch.MAX_REQUEST_BYTES) {
                     remainingGapBytes -= gapBytes;
                 } else {
                     requests.add(sorted.subList(firstIndex, index));

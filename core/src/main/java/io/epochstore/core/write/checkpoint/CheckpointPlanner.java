@@ -4,6 +4,7 @@ import static io.epochstore.core.write.checkpoint.CheckpointSettings.MAX_CHUNK_B
 
 import com.google.common.collect.Lists;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.chunk.ExtentFetch;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.log.LogHeader;
@@ -62,7 +63,7 @@ record CheckpointPlanner(
         List<SegmentRun> packRuns = new ArrayList<>();
         int sizeBytes = 0;
         for (SegmentRun run : runs) {
-            for (SegmentRun part : run.splitEvenly(targetBytes)) {
+            for (SegmentRun part : run.splitEvenly(Math.min(targetBytes, ExtentFetch.MAX_REQUEST_BYTES))) {
                 if (sizeBytes > 0 && sizeBytes + part.getLength() > targetBytes) {
                     plan.add(new PlannedChunk(versions.allocatePackKey(), packRuns));
                     packRuns = new ArrayList<>();

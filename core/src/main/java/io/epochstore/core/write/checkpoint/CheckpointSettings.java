@@ -22,7 +22,7 @@ public record CheckpointSettings(
     private static final int LOG_BYTES_LIMIT = 128_000_000;
 
     public static final CheckpointSettings DEFAULT =
-            new CheckpointSettings(LOG_BYTES_LIMIT, 128, Duration.ofSeconds(15), 36_000_000, 8);
+            new CheckpointSettings(LOG_BYTES_LIMIT, 192, Duration.ofSeconds(15), 36_000_000, 8);
 
     public CheckpointSettings {
         checkArgument(
