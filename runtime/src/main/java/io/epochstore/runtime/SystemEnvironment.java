@@ -1,5 +1,6 @@
 package io.epochstore.runtime;
 
+import java.util.concurrent.ThreadFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -21,8 +22,17 @@ public final class SystemEnvironment {
 
     /** Returns an environment whose serial executors share {@code pool}, such as event loops. */
     public static Environment create(ScheduledExecutorService pool) {
+        return create(pool, Thread.ofVirtual().factory());
+    }
+
+    /** Like {@link #create(ScheduledExecutorService)}, but its tasks share as few carrier threads as their load allows. */
+    public static Environment createWithCarrierPool(ScheduledExecutorService pool) {
+        return create(pool, new CarrierPool(Runtime.getRuntime().availableProcessors(), pool).createThreadFactory());
+    }
+
+    private static Environment create(ScheduledExecutorService pool, ThreadFactory threads) {
         // Attempt ids must differ between processes that start at the same instant, so no clock may be the seed.
-        return new Environment(new SystemClock(), new SecureRandom(), new VirtualThreadScheduler(pool));
+        return new Environment(new SystemClock(), new SecureRandom(), new VirtualThreadScheduler(pool, threads));
     }
 
     private static final class SystemClock implements Clock {
@@ -37,10 +47,12 @@ public final class SystemEnvironment {
         }
     }
 
-    private record VirtualThreadScheduler(ScheduledExecutorService pool) implements Scheduler {
+    private record VirtualThreadScheduler(ScheduledExecutorService pool, ThreadFactory threads) implements Scheduler {
         @Override
         public void start(String name, Runnable task) {
-            Thread.ofVirtual().name(name).start(task);
+            Thread thread = threads.newThread(task);
+            thread.setName(name);
+            thread.start();
         }
 
         @Override
