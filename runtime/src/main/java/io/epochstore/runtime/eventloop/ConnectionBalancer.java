@@ -14,7 +14,10 @@ final class ConnectionBalancer {
     /** A loop is added at once, but removed only after this many samples, so that a pause in the load moves nothing. */
     static final int SAMPLES_BEFORE_SHRINKING = 40;
 
-    private static final double TARGET_UTILIZATION = 0.5;
+    private static final double TARGET_UTILIZATION = 0.6;
+
+    /** A checkpoint's uploads occupy a loop for a sample or two, which is no reason to move a connection. */
+    private static final int SMOOTHING_SAMPLES = 4;
 
     private final List<MeteredEventLoop> loops;
 
@@ -27,6 +30,9 @@ final class ConnectionBalancer {
 
     @GuardedBy("this")
     private int lowSampleCount;
+
+    @GuardedBy("this")
+    private double smoothedBusyLoops;
 
     @GuardedBy("this")
     private long sampleStartNanos;
@@ -68,10 +74,11 @@ final class ConnectionBalancer {
             busyNanos += loop.getBusyNanos(nowNanos);
         }
         double busyLoops = (double) (busyNanos - busyNanosAtSampleStart) / elapsedNanos;
+        smoothedBusyLoops += (busyLoops - smoothedBusyLoops) / SMOOTHING_SAMPLES;
         sampleStartNanos = nowNanos;
         busyNanosAtSampleStart = busyNanos;
 
-        int neededCount = Math.clamp((long) Math.ceil(busyLoops / TARGET_UTILIZATION), 1, loops.size());
+        int neededCount = Math.clamp((long) Math.ceil(smoothedBusyLoops / TARGET_UTILIZATION), 1, loops.size());
         lowSampleCount = neededCount < activeLoopCount ? lowSampleCount + 1 : 0;
         if (neededCount > activeLoopCount) {
             spreadConnections(neededCount);

@@ -1,5 +1,6 @@
 package io.epochstore.runtime.eventloop;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -106,8 +107,9 @@ class MovableConnectionTest {
                 var second = new EchoConnection()) {
             assertThat(first.getThread()).isSameAs(second.getThread());
 
-            CompletableFuture.runAsync(this::advanceClock, first.connection).join();
-            runTick();
+            runBusySample(first);
+            assertThat(first.getThread()).isSameAs(second.getThread());
+            IntStream.range(0, 4).forEach(_ -> runBusySample(first));
             assertThat(first.getThread()).isNotSameAs(second.getThread());
 
             // A loop that has not yet gone back to sleep counts as busy, so the number of samples varies.
@@ -123,6 +125,11 @@ class MovableConnectionTest {
                 echo.assertEchoed(1);
             }
         }
+    }
+
+    private void runBusySample(EchoConnection echo) {
+        CompletableFuture.runAsync(this::advanceClock, echo.connection).join();
+        runTick();
     }
 
     private void advanceClock() {
