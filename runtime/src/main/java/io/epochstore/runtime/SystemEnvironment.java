@@ -1,6 +1,5 @@
 package io.epochstore.runtime;
 
-import java.util.concurrent.ThreadFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -8,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 

@@ -16,7 +16,8 @@ class CarrierPoolTest {
 
     @Test
     void virtualThreadsRunOnThePoolsCarriers() {
-        assertThat(CompletableFuture.supplyAsync(() -> Thread.currentThread().toString(), this::startThread).join())
+        assertThat(CompletableFuture.supplyAsync(() -> Thread.currentThread().toString(), this::startThread)
+                        .join())
                 .startsWith("VirtualThread")
                 .endsWith("@carrier");
     }
@@ -42,7 +43,8 @@ class CarrierPoolTest {
         var runCount = new AtomicInteger();
         IntStream.range(0, 10_000)
                 .parallel()
-                .forEach(_ -> CompletableFuture.runAsync(runCount::incrementAndGet, this::startThread).join());
+                .forEach(_ -> CompletableFuture.runAsync(runCount::incrementAndGet, this::startThread)
+                        .join());
 
         assertThat(runCount).hasValue(10_000);
     }

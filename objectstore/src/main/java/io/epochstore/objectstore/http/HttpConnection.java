@@ -4,7 +4,9 @@ import io.epochstore.runtime.Clock;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandler;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpUtil;
@@ -32,24 +34,30 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final Clock clock;
     private final Duration stallTimeout;
     private final long connectedNanos;
+    private final RequestWriter.@Nullable DirectSocket directSocket;
     private final AtomicBoolean idle = new AtomicBoolean();
     private @Nullable Exchange exchange;
 
-    private HttpConnection(Channel channel, Clock clock, Duration stallTimeout) {
+    private HttpConnection(Channel channel, Clock clock, Duration stallTimeout, IdleStateHandler timeouts) {
         this.channel = channel;
         this.clock = clock;
         this.stallTimeout = stallTimeout;
         this.connectedNanos = clock.nanoTime();
+        boolean hasOutboundHandler =
+                channel.pipeline().toMap().values().stream().anyMatch(ChannelOutboundHandler.class::isInstance);
+        this.directSocket = channel instanceof UnixChannel unixChannel && !hasOutboundHandler
+                ? new RequestWriter.DirectSocket(unixChannel.fd(), timeouts::resetWriteTimeout)
+                : null;
     }
 
     /** Completes the pipeline of a connected {@code channel}, and returns a connection that the caller has acquired. */
     static HttpConnection attachTo(Channel channel, Clock clock, Duration stallTimeout) {
-        var connection = new HttpConnection(channel, clock, stallTimeout);
         var timeouts = new IdleStateHandler(
                 /* readerIdleTime= */ MAX_IDLE_TIME.toNanos(),
                 /* writerIdleTime= */ 0,
                 /* allIdleTime= */ stallTimeout.toNanos(),
                 TimeUnit.NANOSECONDS);
+        var connection = new HttpConnection(channel, clock, stallTimeout, timeouts);
         channel.pipeline().addFirst(timeouts).addLast(connection);
         return connection;
     }
@@ -57,6 +65,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** Starts an exchange. The caller keeps its reference to {@code body} until the result completes. */
     CompletableFuture<FullHttpResponse> send(RequestHead head, ByteBuf body) {
         var response = new CompletableFuture<FullHttpResponse>();
+        if (channel.eventLoop().inEventLoop()) {
+            // The caller has just assembled the body, so the kernel copies it from the processor's cache.
+            startExchange(head, body, response);
+            return response;
+        }
         try {
             channel.eventLoop().execute(() -> startExchange(head, body, response));
         } catch (RejectedExecutionException shutDown) {
@@ -66,7 +79,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void startExchange(RequestHead head, ByteBuf body, CompletableFuture<FullHttpResponse> response) {
-        var writer = new RequestWriter(channel, body);
+        var writer = new RequestWriter(channel, body, directSocket);
         exchange = new Exchange(writer, new ResponseAssembler(channel.alloc()), response);
         if (channel.isActive()) {
             writer.start(head);

@@ -1,10 +1,15 @@
 package io.epochstore.objectstore.http;
 
+import com.google.common.collect.ObjectArrays;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Limits;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one request in bounded windows, between which the event loop serves its other channels. Confined to that loop.
@@ -21,18 +26,26 @@ final class RequestWriter {
 
     private final Channel channel;
     private final ByteBuf body;
+    private final @Nullable DirectSocket socket;
     private int nextIndex;
     private boolean complete;
 
-    RequestWriter(Channel channel, ByteBuf body) {
+    /**
+     * The socket of a channel in which no handler changes or delays output. Writing to it directly saves a promise and
+     * three other objects for each component of the body, of which a checkpoint's chunk has thousands.
+     */
+    record DirectSocket(FileDescriptor descriptor, Runnable onProgress) {}
+
+    RequestWriter(Channel channel, ByteBuf body, @Nullable DirectSocket socket) {
         this.channel = channel;
         this.body = body.slice();
+        this.socket = socket;
     }
 
     /** Starts writing. Holds a reference to the body for as long as the channel may read it. */
     void start(RequestHead head) {
         body.retain();
-        writeNextWindow(channel.write(head.encode(body.readableBytes(), channel.alloc())));
+        writeNextWindow(head.encode(body.readableBytes(), channel.alloc()));
     }
 
     /** Returns whether the whole request has been written. */
@@ -40,9 +53,18 @@ final class RequestWriter {
         return complete;
     }
 
-    private void writeNextWindow(ChannelFuture previousWrite) {
+    /** Takes ownership of {@code head}, which is empty after the first window. */
+    private void writeNextWindow(ByteBuf head) {
         int endIndex = nextIndex + Math.min(WINDOW_BYTES, body.writerIndex() - nextIndex);
-        ChannelFuture lastWrite = previousWrite;
+        if (socket != null && channel.isActive()) {
+            writeDirectly(socket, head, endIndex);
+        }
+        ChannelFuture lastWrite = null;
+        if (head.isReadable()) {
+            lastWrite = channel.write(head);
+        } else {
+            head.release();
+        }
         while (nextIndex < endIndex) {
             int length = Math.min(SLICE_BYTES, endIndex - nextIndex);
             // Netty copies a composite buffer that has a heap component or over 1,024 components, so each goes alone.
@@ -51,18 +73,45 @@ final class RequestWriter {
             }
             nextIndex += length;
         }
-        flushWindow(lastWrite);
+        if (lastWrite == null) {
+            finishWindow(true);
+        } else {
+            var _ = lastWrite.addListener(write -> finishWindow(write.isSuccess()));
+            channel.flush();
+        }
     }
 
-    private void flushWindow(ChannelFuture lastWrite) {
-        var _ = lastWrite.addListener(write -> {
-            if (write.isSuccess() && nextIndex < body.writerIndex()) {
-                channel.eventLoop().execute(() -> writeNextWindow(lastWrite));
-            } else {
-                complete = write.isSuccess();
-                body.release();
+    /** Writes as much as the socket takes at once, up to the first heap or empty component. The channel has no pending output. */
+    private void writeDirectly(DirectSocket target, ByteBuf head, int endIndex) {
+        ByteBuffer[] buffers = body.nioBuffers(nextIndex, endIndex - nextIndex);
+        if (head.isReadable()) {
+            buffers = ObjectArrays.concat(head.nioBuffer(), buffers);
+        }
+        int directCount = 0;
+        while (directCount < Math.min(buffers.length, Limits.IOV_MAX)
+                && buffers[directCount].isDirect()
+                && buffers[directCount].hasRemaining()) {
+            directCount++;
+        }
+        try {
+            int writtenBytes = (int) target.descriptor.writev(buffers, 0, directCount, Integer.MAX_VALUE);
+            int headBytes = Math.min(writtenBytes, head.readableBytes());
+            head.skipBytes(headBytes);
+            nextIndex += writtenBytes - headBytes;
+            if (writtenBytes > 0) {
+                target.onProgress.run();
             }
-        });
-        channel.flush();
+        } catch (IOException _) {
+            // The write through the channel fails too, and the channel handles that.
+        }
+    }
+
+    private void finishWindow(boolean written) {
+        if (written && nextIndex < body.writerIndex()) {
+            channel.eventLoop().execute(() -> writeNextWindow(Unpooled.EMPTY_BUFFER));
+        } else {
+            complete = written;
+            body.release();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.objectstore.http;
 
+import io.netty.buffer.CompositeByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -76,6 +77,24 @@ class HttpTransportTest {
             assertEcho(path, length);
         }
         assertThat(clientPorts).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 100})
+    void transfersCompositeBodiesOfMoreComponentsThanOneWriteTakes(int heapPercent) throws IOException {
+        startEchoServer(HttpServer.create());
+        connect("http://127.0.0.1:" + server.getAddress().getPort(), LONG_TIMEOUT);
+        var random = new Random(heapPercent);
+        CompositeByteBuf body = allocator.compositeBuffer(Integer.MAX_VALUE);
+        for (int index = 0; index < 10_000; index++) {
+            byte[] bytes = new byte[random.nextInt(1000)];
+            random.nextBytes(bytes);
+            ByteBuf component = random.nextInt(100) < heapPercent
+                    ? Unpooled.wrappedBuffer(bytes)
+                    : allocator.directBuffer(bytes.length).writeBytes(bytes);
+            body.addComponent(/* increaseWriterIndex= */ true, component);
+        }
+        assertEcho("/fixed", body);
     }
 
     @Test
@@ -197,8 +216,12 @@ class HttpTransportTest {
     private void assertEcho(String path, int length) throws IOException {
         byte[] bytes = new byte[length];
         new Random(length).nextBytes(bytes);
+        assertEcho(path, allocator.buffer(length).writeBytes(bytes));
+    }
+
+    private void assertEcho(String path, ByteBuf body) throws IOException {
+        byte[] bytes = ByteBufUtil.getBytes(body);
         var request = new RequestHead(HttpMethod.PUT, path, "");
-        ByteBuf body = allocator.buffer(length).writeBytes(bytes);
         try {
             FullHttpResponse response = HttpTransport.awaitResponse(transport.send(request, body));
             assertThat(ByteBufUtil.getBytes(response.content())).isEqualTo(bytes);

@@ -26,7 +26,7 @@ class RequestWriterTest {
             }
         });
         ByteBuf body = Unpooled.wrappedBuffer(new byte[1 << 20]);
-        var writer = new RequestWriter(channel, body);
+        var writer = new RequestWriter(channel, body, null);
 
         writer.start(new RequestHead(HttpMethod.PUT, "/", ""));
         assertThat(pendingWrites).as("the head and 8 slices").hasSize(9);
@@ -39,5 +39,19 @@ class RequestWriterTest {
         pendingWrites.forEach(ChannelPromise::trySuccess);
         assertThat(writer.isComplete()).isTrue();
         assertThat(body.refCnt()).isEqualTo(1);
+    }
+
+    @Test
+    void uploadPauseLetsTheHeadAndTheFirstComponentPass() {
+        var pause = new UploadPause();
+        var channel = new EmbeddedChannel(pause);
+        new RequestWriter(channel, Unpooled.wrappedBuffer(new byte[1], new byte[1]), null)
+                .start(new RequestHead(HttpMethod.PUT, "/", ""));
+        assertThat(channel.outboundMessages()).hasSize(2);
+
+        pause.resumeUpload();
+        channel.runPendingTasks();
+        assertThat(channel.outboundMessages()).hasSize(3);
+        channel.finishAndReleaseAll();
     }
 }
