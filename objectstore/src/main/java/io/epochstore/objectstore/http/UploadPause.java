@@ -11,11 +11,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** Stops one request after the first buffer of its body, until {@link #resumeUpload}. Thread-safe. */
 public final class UploadPause extends ChannelOutboundHandlerAdapter {
+    private static final int HEAD_WRITE_COUNT = 1;
+
     private final CompletableFuture<Boolean> paused = new CompletableFuture<>();
     private final CompletableFuture<Boolean> resumed = new CompletableFuture<>();
 
     /** Confined to the channel's event loop. */
     private final List<Runnable> deferredWrites = new ArrayList<>();
+
+    private int writeCount;
 
     public CompletableFuture<?> whenPaused() {
         return paused;
@@ -35,7 +39,7 @@ public final class UploadPause extends ChannelOutboundHandlerAdapter {
             return;
         }
         write.run();
-        if (message instanceof ByteBuf) {
+        if (++writeCount > HEAD_WRITE_COUNT) {
             paused.complete(true);
             Futures.addListener(resumed, () -> context.executor().execute(() -> flushDeferredWrites(context)));
         }
