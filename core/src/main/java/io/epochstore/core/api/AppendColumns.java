@@ -1,5 +1,6 @@
 package io.epochstore.core.api;
 
+import java.nio.ByteOrder;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.netty.buffer.ByteBuf;
@@ -51,9 +52,10 @@ public final class AppendColumns implements AutoCloseable {
     public AppendColumns(ByteBuf records, int recordIndex, int count, ByteBuf payloads, int payloadIndex) {
         checkRange("records", recordIndex, (long) count * RECORD_BYTES, records);
         values = new long[count * COLUMN_COUNT];
-        for (int index = 0; index < values.length; index++) {
-            values[index] = records.getLongLE(recordIndex + index * Long.BYTES);
-        }
+        records.nioBuffer(recordIndex, count * RECORD_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer()
+                .get(values);
         long totalLength = 0;
         for (int index = 0; index < count; index++) {
             totalLength += Integer.toUnsignedLong(getLength(index));
