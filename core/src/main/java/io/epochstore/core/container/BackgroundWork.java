@@ -93,11 +93,11 @@ final class BackgroundWork {
         retention.awaitCurrentPass();
     }
 
-    ContainerStatus.Backlog getBacklog(List<LiveChunk> log, JournalState journal) {
+    ContainerStatus.Backlog getBacklog(List<LiveChunk> log, long logBytes, JournalState journal) {
         CompactionBacklog packs = compactor.getBacklog();
         return new ContainerStatus.Backlog(
                 log.size(),
-                LiveChunk.sumSizeBytes(log),
+                logBytes,
                 log.isEmpty() ? 0 : getAgeMillis(log.getFirst().getHeader().commitTimeMillis()),
                 journal.tables().size(),
                 packs.packCount(),

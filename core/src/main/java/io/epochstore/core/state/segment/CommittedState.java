@@ -19,7 +19,7 @@ public final class CommittedState implements AutoCloseable {
     private final EpochContext context;
     private final MemoryAccount account;
     private volatile Snapshot snapshot;
-    private long logBytes;
+    private volatile long logBytes;
     private long headerHeapBytes;
 
     public CommittedState(
@@ -41,7 +41,7 @@ public final class CommittedState implements AutoCloseable {
         return context.readLatest(this::getSnapshot, query);
     }
 
-    /** Returns the size of the snapshot's log. Call it on the epoch's executor. */
+    /** Returns the size of the snapshot's log. */
     public long getLogBytes() {
         return logBytes;
     }
@@ -57,6 +57,7 @@ public final class CommittedState implements AutoCloseable {
                 .sum();
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the executor writes.
     public void appendChunk(LiveChunk chunk) {
         List<LiveChunk> log = new ArrayList<>(snapshot.log());
         log.add(chunk);
@@ -71,6 +72,7 @@ public final class CommittedState implements AutoCloseable {
     }
 
     /** Installs durable {@code tables}, and releases the log chunks that they cover. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the executor writes.
     public void installTables(MetadataView tables, Predicate<LogKey> isLive) {
         List<LiveChunk> log = snapshot.log();
         List<LiveChunk> covered = log.stream()
