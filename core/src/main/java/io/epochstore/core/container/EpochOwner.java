@@ -190,7 +190,9 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     /** Returns the backlog from memory. Thread-safe. */
     ContainerStatus.Backlog getBacklog() {
         return background.getBacklog(
-                state.getSnapshot().log(), state.getLogBytes(), versions.getCurrent().journal());
+                state.getSnapshot().log(),
+                state.getLogBytes(),
+                versions.getCurrent().journal());
     }
 
     @Override

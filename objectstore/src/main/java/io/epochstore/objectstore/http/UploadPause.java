@@ -1,7 +1,6 @@
 package io.epochstore.objectstore.http;
 
 import io.epochstore.runtime.Futures;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;

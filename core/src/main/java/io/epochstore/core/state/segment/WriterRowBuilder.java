@@ -8,9 +8,17 @@ import java.util.Optional;
 
 /** Derives a writer's row from its operations in the log and its stored row. Not thread-safe; single use. */
 public final class WriterRowBuilder {
+    // The columns of a logged append.
+    private static final int OFFSET = 0;
+    private static final int FINGERPRINT = 1;
+    private static final int COLUMN_COUNT = 2;
+
     private final WriterState state = new WriterState();
-    private final ImmutableLongArray.Builder loggedOffsets = ImmutableLongArray.builder(0);
-    private final ImmutableLongArray.Builder loggedFingerprints = ImmutableLongArray.builder(0);
+
+    /** The latest logged appends, among them all that may be retried. */
+    private long[] logged = new long[2 * COLUMN_COUNT];
+
+    private int loggedCount;
     private long lastAppendEndOffset;
     private long lastActiveTimeMillis;
 
@@ -18,10 +26,27 @@ public final class WriterRowBuilder {
         state.replay(operation);
         lastActiveTimeMillis = commitTimeMillis;
         if (operation instanceof LogOperation.AppendData append) {
-            loggedOffsets.add(append.offset());
-            loggedFingerprints.add(WriterRow.computeFingerprint(append.length(), append.crc32c()));
+            if (loggedCount * COLUMN_COUNT == logged.length) {
+                compactLoggedAppends();
+            }
+            logged[loggedCount * COLUMN_COUNT + OFFSET] = append.offset();
+            logged[loggedCount++ * COLUMN_COUNT + FINGERPRINT] =
+                    WriterRow.computeFingerprint(append.length(), append.crc32c());
             lastAppendEndOffset = append.getEndOffset();
         }
+    }
+
+    /** Makes room for the append that {@code state} has just applied. Most writers acknowledge all earlier ones. */
+    private void compactLoggedAppends() {
+        loggedCount = (int) Math.min(loggedCount, getRetryableCount() - 1);
+        int keptLength = loggedCount * COLUMN_COUNT;
+        long[] target = 2 * keptLength > logged.length ? new long[2 * logged.length] : logged;
+        System.arraycopy(logged, logged.length - keptLength, target, 0, keptLength);
+        logged = target;
+    }
+
+    private long getRetryableCount() {
+        return state.getLastSequence() - state.getFirstRetryableSequence() + 1;
     }
 
     /** Returns whether the last replayed operation removed the writer. */
@@ -42,24 +67,22 @@ public final class WriterRowBuilder {
                 Math.max(
                         lastAppendEndOffset,
                         storedRow.map(WriterRow::lastAppendEndOffset).orElse(0L)),
-                selectRetryable(storedRow.map(WriterRow::recentOffsets), loggedOffsets.build()),
-                selectRetryable(storedRow.map(WriterRow::recentFingerprints), loggedFingerprints.build()));
+                selectRetryable(storedRow.map(WriterRow::recentOffsets), OFFSET),
+                selectRetryable(storedRow.map(WriterRow::recentFingerprints), FINGERPRINT));
     }
 
-    /** Concatenates values that belong to consecutive appends, and keeps those of the appends that may be retried. */
-    private ImmutableLongArray selectRetryable(
-            Optional<ImmutableLongArray> storedValues, ImmutableLongArray loggedValues) {
-        long retryableCount = state.getLastSequence() - state.getFirstRetryableSequence() + 1;
-        ImmutableLongArray logged = sliceSuffix(loggedValues, retryableCount);
-        ImmutableLongArray stored =
-                sliceSuffix(storedValues.orElse(ImmutableLongArray.of()), retryableCount - logged.length());
-        return ImmutableLongArray.builder(stored.length() + logged.length())
-                .addAll(stored)
-                .addAll(logged)
-                .build();
-    }
-
-    private static ImmutableLongArray sliceSuffix(ImmutableLongArray offsets, long maxLength) {
-        return offsets.subArray((int) Math.max(0, offsets.length() - maxLength), offsets.length());
+    /** Continues {@code storedValues} with a logged {@code column}, and keeps the values of the appends that may be retried. */
+    private ImmutableLongArray selectRetryable(Optional<ImmutableLongArray> storedValues, int column) {
+        ImmutableLongArray stored = storedValues.orElse(ImmutableLongArray.of());
+        int totalCount = stored.length() + loggedCount;
+        int keptCount = (int) Math.min(totalCount, getRetryableCount());
+        ImmutableLongArray.Builder values = ImmutableLongArray.builder(keptCount);
+        for (int index = totalCount - keptCount; index < totalCount; index++) {
+            values.add(
+                    index < stored.length()
+                            ? stored.get(index)
+                            : logged[(index - stored.length()) * COLUMN_COUNT + column]);
+        }
+        return values.build();
     }
 }
