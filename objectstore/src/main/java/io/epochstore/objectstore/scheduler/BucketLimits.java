@@ -18,6 +18,12 @@ final class BucketLimits {
     /** For this long after reads were throttled, throttled writes count against the limit for all requests. */
     private static final long SHARED_LIMIT_NANOS = 10_000_000_000L;
 
+    /** Like {@link RequestClass#connectionMultiple}, so that a container whose keys stall does not stop its class. */
+    private static final double SESSION_CONNECTION_MULTIPLE = 3;
+
+    /** Each class may have about this much in flight, and at least one request, whatever the {@link TransferLimit}. */
+    private static final long MIN_CLASS_BYTES = 256 << 10;
+
     private final IntSupplier maxConnections;
     private final Multiset<RequestClass> inFlight = EnumMultiset.create(RequestClass.class);
     private final TransferLimit transfers;
@@ -72,8 +78,19 @@ final class BucketLimits {
     boolean hasCapacity(Request<?> request) {
         RequestClass requestClass = request.getEffectiveClass();
         int heldCount = inFlight.count(requestClass);
-        return heldCount < requestClass.connectionMultiple * (maxConnections.getAsInt() - inFlight.size())
-                && (heldCount == 0 || !requestClass.isDeferrable() || transfers.hasCapacity(request.sizeBytes));
+        return heldCount < requestClass.connectionMultiple * getFreeConnectionCount()
+                && hasConnectionFor(request.session, requestClass)
+                && (!requestClass.isDeferrable()
+                        || heldCount * request.sizeBytes < MIN_CLASS_BYTES
+                        || transfers.hasCapacity(request.sizeBytes));
+    }
+
+    boolean hasConnectionFor(StoreSession session, RequestClass requestClass) {
+        return session.inFlight.count(requestClass) < SESSION_CONNECTION_MULTIPLE * getFreeConnectionCount();
+    }
+
+    int getFreeConnectionCount() {
+        return maxConnections.getAsInt() - inFlight.size();
     }
 
     void takeTokens(Request<?> request) {
@@ -88,6 +105,7 @@ final class BucketLimits {
 
     void addAttempt(Attempt<?> attempt) {
         inFlight.add(attempt.requestClass());
+        attempt.request().session.inFlight.add(attempt.requestClass());
         if (attempt.requestClass().isDeferrable()) {
             transfers.addBytes(attempt.request().sizeBytes);
         }
@@ -98,6 +116,7 @@ final class BucketLimits {
         Request<?> request = attempt.request();
         long startNanos = attempt.startNanos();
         inFlight.remove(attempt.requestClass());
+        request.session.inFlight.remove(attempt.requestClass());
         if (attempt.requestClass().isDeferrable()) {
             transfers.removeBytes(request.sizeBytes, startNanos, nowNanos);
         } else if (failure == null && request.isLogPut() && !attempt.mayHaveExecuted()) {

@@ -13,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,7 @@ final class RequestQueue {
     /** Returns the age of the next log PUT or permit, or 0 if none waits. */
     long getAppendWaitNanos(long nowNanos) {
         Request<?> request =
-                requireNonNull(writeQueues.get(RequestClass.APPEND)).peekRequest();
+                requireNonNull(writeQueues.get(RequestClass.APPEND)).findRequest(_ -> true);
         return request == null ? 0 : nowNanos - request.submitNanos;
     }
 
@@ -73,11 +74,11 @@ final class RequestQueue {
     /** Returns the next request that {@code limits} allow, without removing it. */
     @Nullable
     Request<?> selectRequest(BucketLimits limits) {
-        while (requestCount > 0) {
+        while (requestCount > 0 && limits.getFreeConnectionCount() > 0) {
             boolean readsNeedCredit = false;
             boolean writesNeedCredit = false;
             for (ClassQueue queue : queuesByPriority) {
-                Request<?> request = queue.peekRequest();
+                Request<?> request = queue.findRequest(session -> limits.hasConnectionFor(session, queue.requestClass));
                 if (request != null && limits.canStart(request, queue.credit > 0)) {
                     if (queue.credit > 0) {
                         return request;
@@ -104,7 +105,7 @@ final class RequestQueue {
 
     /** The reads or the writes of one class. */
     private static final class ClassQueue {
-        private final double weight;
+        private final RequestClass requestClass;
         private final double maxCredit;
         private final SequencedMap<String, SequencedMap<StoreSession, NavigableSet<Request<?>>>> tenants =
                 new LinkedHashMap<>();
@@ -115,20 +116,30 @@ final class RequestQueue {
         private double credit;
 
         ClassQueue(RequestClass requestClass) {
-            weight = requestClass.weight;
-            maxCredit = requestClass == RequestClass.APPEND ? MAX_APPEND_CREDIT : weight;
+            this.requestClass = requestClass;
+            maxCredit = requestClass == RequestClass.APPEND ? MAX_APPEND_CREDIT : requestClass.weight;
         }
 
         void startRound() {
-            credit = Math.min(maxCredit, credit + weight);
+            credit = Math.min(maxCredit, credit + requestClass.weight);
         }
 
+        /** Returns the request whose turn it is, among those of the sessions that are {@code isEligible}. */
         @Nullable
-        Request<?> peekRequest() {
-            if (tenants.isEmpty()) {
-                return permits.isEmpty() ? null : permits.getFirst();
+        Request<?> findRequest(Predicate<StoreSession> isEligible) {
+            for (var sessions : tenants.values()) {
+                for (var entry : sessions.entrySet()) {
+                    if (isEligible.test(entry.getKey())) {
+                        return entry.getValue().first();
+                    }
+                }
             }
-            return tenants.firstEntry().getValue().firstEntry().getValue().first();
+            for (Request<?> permit : permits) {
+                if (isEligible.test(permit.session)) {
+                    return permit;
+                }
+            }
+            return null;
         }
 
         void addRequest(Request<?> request) {

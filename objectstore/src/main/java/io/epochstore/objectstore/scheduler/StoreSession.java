@@ -1,5 +1,7 @@
 package io.epochstore.objectstore.scheduler;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
@@ -37,6 +39,7 @@ public final class StoreSession extends ForwardingObjectStore {
     // Changed only under the scheduler's lock.
     final Set<Request<?>> requests = new LinkedHashSet<>();
     final Set<RequestClass> promotedClasses = EnumSet.noneOf(RequestClass.class);
+    final Multiset<RequestClass> inFlight = EnumMultiset.create(RequestClass.class);
     boolean hasPermit;
     volatile boolean closed;
 

@@ -39,7 +39,7 @@ class StoreSchedulerTest {
         runNode(node -> {
             var release = new CompletableFuture<Void>();
             fault = new StoreFault.Hold(release);
-            CompletableFuture<?> reads = node.startReads(node.openSession(), RequestClass.APPEND, "key", 100);
+            CompletableFuture<?> reads = node.startReadsOfManySessions(RequestClass.APPEND, "key");
 
             node.sleepSeconds(10);
             assertThat(sentKeys).hasSize(MAX_CONNECTIONS);
@@ -69,14 +69,31 @@ class StoreSchedulerTest {
     }
 
     @Test
+    void containerWhoseKeysStallDoesNotStopItsClass() {
+        runNode(node -> {
+            fault = new StoreFault.Delay(Duration.ofSeconds(20));
+            StoreSession stalled = node.openSession();
+            var _ = node.startReads(stalled, RequestClass.TAKEOVER, "stalled", 100);
+            node.sleepSeconds(5);
+            fault = new StoreFault.None();
+
+            CompletableFuture<?> reads = node.startReads(node.openSession(), RequestClass.TAKEOVER, "healthy", 20);
+
+            node.sleepSeconds(2);
+            assertThat(reads).isCompleted();
+            stalled.close();
+        });
+    }
+
+    @Test
     void lowestClassProgressesWhileTheHighestHasABacklog() {
         runNode(node -> {
             StoreSession session = node.openSession();
-            CompletableFuture<?> rows = node.startReads(session, RequestClass.APPEND, "row", 2000);
+            CompletableFuture<?> rows = node.startReadsOfManySessions(RequestClass.APPEND, "row");
 
             node.tasks.await(node.startReads(session, RequestClass.MAINTENANCE, "audit", 20));
 
-            assertThat(Collections.frequency(sentKeys, "row")).isBetween(200, 1000);
+            assertThat(Collections.frequency(sentKeys, "row")).isBetween(200, 700);
             node.tasks.await(rows);
         });
     }
@@ -85,15 +102,14 @@ class StoreSchedulerTest {
     void promotionAppliesToRequestsThatAlreadyWait() {
         runNode(node -> {
             StoreSession promoted = node.openSession();
-            CompletableFuture<?> others = CompletableFuture.allOf(IntStream.range(0, 20)
-                    .mapToObj(_ -> node.startReads(node.openSession(), RequestClass.CHECKPOINT, "other", 50))
-                    .toArray(CompletableFuture<?>[]::new));
+            CompletableFuture<?> others = node.startReadsOfManySessions(RequestClass.CHECKPOINT, "other");
             CompletableFuture<?> reads = node.startReads(promoted, RequestClass.CHECKPOINT, "promoted", 50);
 
             promoted.setPromoted(RequestClass.CHECKPOINT, true);
 
             node.tasks.await(reads);
-            assertThat(Collections.frequency(sentKeys, "other")).isLessThan(50);
+            // Without the promotion, all 1,000 would have been sent.
+            assertThat(Collections.frequency(sentKeys, "other")).isLessThan(100);
             node.tasks.await(others);
         });
     }
@@ -203,6 +219,12 @@ class StoreSchedulerTest {
         CompletableFuture<?> startReads(StoreSession session, RequestTag tag, String key, int count) {
             return CompletableFuture.allOf(IntStream.range(0, count)
                     .mapToObj(_ -> tag.call(() -> session.readAsync(key, ByteRange.all(), tasks)))
+                    .toArray(CompletableFuture<?>[]::new));
+        }
+
+        CompletableFuture<?> startReadsOfManySessions(RequestClass requestClass, String key) {
+            return CompletableFuture.allOf(IntStream.range(0, 20)
+                    .mapToObj(_ -> startReads(openSession(), requestClass, key, 50))
                     .toArray(CompletableFuture<?>[]::new));
         }
 
