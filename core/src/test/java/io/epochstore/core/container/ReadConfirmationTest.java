@@ -8,6 +8,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,9 +55,13 @@ class ReadConfirmationTest {
         runScenario(cluster -> {
             Container zombie = cluster.openContainer("a");
             Writer writer = cluster.createSegment(zombie, "truck");
+            cluster.sleepMillis(2000);
             var responses = new CompletableFuture<Void>();
             var probes = new CompletableFuture<Void>();
             cluster.store.setFaultInjector(request -> {
+                if (request.operation() == StoreRequest.Operation.DELETE) {
+                    return new StoreFault.Hold(probes);
+                }
                 if (!request.clientName().equals("a")) {
                     return new StoreFault.None();
                 }
@@ -85,6 +90,8 @@ class ReadConfirmationTest {
         runScenario(cluster -> {
             Container zombie = cluster.openContainer("a");
             Writer writer = cluster.createSegment(zombie, "truck");
+            // The zombie's background work must end first, or it would find a seal.
+            cluster.sleepMillis(2000);
             cluster.append(cluster.openContainer("b"), writer.newAppend(1, "one"));
             var responseCount = new AtomicInteger();
             cluster.injectFault(

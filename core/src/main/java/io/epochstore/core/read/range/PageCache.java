@@ -2,8 +2,6 @@ package io.epochstore.core.read.range;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.core.api.MemoryBudget;
-import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectContent;
@@ -54,6 +52,9 @@ final class PageCache {
 
     /** Any tenant may wait for a load, so it must not queue behind the other requests of the one that started it. */
     private static final RequestTag LOAD_TAG = new RequestTag(RequestClass.QUERY, TENANT);
+
+    /** A segment chunk has one segment, so other readers rarely need its pages. Parsing each key would cost as much as a hit. */
+    private static final String SEGMENT_CHUNK_INFIX = "/segment/";
 
     private record PageId(View view, String key, long index) {}
 
@@ -194,7 +195,7 @@ final class PageCache {
         public Optional<ObjectContent> read(String key, ByteRange range) {
             if (range instanceof ByteRange.Bounded(long offset, int length)
                     && length <= MAX_RANGE_BYTES
-                    && !(ChunkKey.parse(key).orElse(null) instanceof SegmentChunkKey)) {
+                    && !key.contains(SEGMENT_CHUNK_INFIX)) {
                 var id = new PageId(this, key, offset / PAGE_BYTES);
                 Page page = retainPage(id);
                 if (page == null && recordMiss(id, environment.clock().nanoTime())) {

@@ -4,7 +4,7 @@ import io.epochstore.core.api.MemoryBudget;
 
 /** What the readers of one node share. Thread-safe. */
 public final class ReadResources {
-    private static final int MAX_CONCURRENT_CATCH_UPS = 1024;
+    private static final int MAX_CONCURRENT_CATCH_UPS = 512;
 
     /** Is charged for each buffer until a reader returns it, and for {@link #pages}. */
     final MemoryBudget budget;

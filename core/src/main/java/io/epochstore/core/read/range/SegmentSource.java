@@ -12,11 +12,17 @@ import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.Snapshot;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
 /** Locates committed segment bytes in chunks, in memory or in an inherited log. Thread-safe. */
 final class SegmentSource implements ReadSource {
+    private static final int MAX_RUN_BYTES = 256 << 10;
+
+    /** If a checkpoint evicts a run before it is copied, its sections are fetched one at a time. */
+    private static final int MAX_RUN_SECTIONS = 16;
+
     private final EpochContext context;
     private final CommittedState state;
     private final ExtentResolver extentResolver;
@@ -36,11 +42,7 @@ final class SegmentSource implements ReadSource {
     public List<Fragment> resolveFragments(long segmentId, long offset, long endOffset) {
         return state.read(snapshot -> {
             Rejections.checkReadable(snapshot.requireSegment(segmentId), offset);
-            List<Fragment> inLog = snapshot.findSections(segmentId).stream()
-                    .filter(section -> section.operations().payloadLength() > 0)
-                    .map(this::toFragment)
-                    .filter(fragment -> fragment.getEndOffset() > offset)
-                    .toList();
+            List<Fragment> inLog = resolveLogFragments(snapshot.findSections(segmentId), offset);
             long checkpointedEndOffset = inLog.isEmpty()
                     ? endOffset
                     : Math.min(endOffset, inLog.getFirst().startOffset());
@@ -62,24 +64,69 @@ final class SegmentSource implements ReadSource {
         });
     }
 
-    private Fragment toFragment(Snapshot.Section section) {
-        SegmentOperations operations = section.operations();
-        return new Fragment(
-                operations.startOffset(),
-                operations.payloadLength(),
-                section.chunk().hasContent() ? 0 : operations.payloadLength(),
-                (offset, length) -> readLog(section.chunk(), operations, offset, length));
+    /** Consecutive small sections in memory form one fragment, since each fragment costs a task and an event. */
+    private List<Fragment> resolveLogFragments(List<Snapshot.Section> sections, long offset) {
+        sections.removeIf(section -> section.operations().payloadLength() == 0
+                || section.operations().getEndOffset() <= offset);
+        List<Fragment> fragments = new ArrayList<>();
+        for (int startIndex = 0, endIndex; startIndex < sections.size(); startIndex = endIndex) {
+            Snapshot.Section first = sections.get(startIndex);
+            boolean inMemory = first.chunk().hasContent();
+            int runBytes = first.operations().payloadLength();
+            for (endIndex = startIndex + 1;
+                    inMemory
+                            && endIndex < sections.size()
+                            && endIndex - startIndex < MAX_RUN_SECTIONS
+                            && runBytes < MAX_RUN_BYTES
+                            && sections.get(endIndex).chunk().hasContent();
+                    endIndex++) {
+                runBytes += sections.get(endIndex).operations().payloadLength();
+            }
+            List<Snapshot.Section> run = sections.subList(startIndex, endIndex);
+            long startOffset = first.operations().startOffset();
+            fragments.add(
+                    inMemory
+                            ? new Fragment(
+                                    startOffset, runBytes, 0, (start, length) -> copySections(run, start, length))
+                            : new Fragment(
+                                    startOffset,
+                                    runBytes,
+                                    runBytes,
+                                    (start, length) -> readLog(first.chunk(), first.operations(), start, length)));
+        }
+        return fragments;
+    }
+
+    /** A slice would let a slow reader keep a whole chunk in memory after its checkpoint, uncharged. */
+    private ByteBuf copySections(List<Snapshot.Section> sections, long offset, int length) {
+        ByteBuf bytes = context.allocator().buffer(length);
+        try {
+            for (Snapshot.Section section : sections) {
+                long startOffset = offset + bytes.readableBytes();
+                long endOffset = Math.min(section.operations().getEndOffset(), offset + length);
+                if (startOffset < endOffset) {
+                    copySection(section, startOffset, (int) (endOffset - startOffset), bytes);
+                }
+            }
+            return bytes.retain();
+        } finally {
+            bytes.release();
+        }
+    }
+
+    private void copySection(Snapshot.Section section, long offset, int length, ByteBuf target) {
+        try (LogChunk content = section.chunk().retainContent().orElse(null)) {
+            if (content != null) {
+                target.writeBytes(content.bytes(), section.operations().getPosition(offset), length);
+                return;
+            }
+        }
+        ByteBuf stored = readLog(section.chunk(), section.operations(), offset, length);
+        target.writeBytes(stored);
+        stored.release();
     }
 
     private ByteBuf readLog(LiveChunk chunk, SegmentOperations operations, long offset, int length) {
-        try (LogChunk content = chunk.retainContent().orElse(null)) {
-            if (content != null) {
-                // A slice would let a slow reader keep the whole chunk in memory after its checkpoint, uncharged.
-                return context.allocator()
-                        .buffer(length)
-                        .writeBytes(content.bytes(), operations.getPosition(offset), length);
-            }
-        }
         try {
             return logReader
                     .readPayload(chunk.getHeader(), operations, offset, length)

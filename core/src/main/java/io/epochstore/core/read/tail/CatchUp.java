@@ -122,7 +122,7 @@ final class CatchUp {
             }
         } else if (refused || !subscription.acceptsData()) {
             subscription.pause();
-            if (reader == null) {
+            if (reader == null || (!subscription.isBelowLimit() && scheduler.hasWaiters(subscription.subscriber))) {
                 close();
             } else {
                 pauseTimer.startIfIdle(PAUSE_TIMEOUT);

@@ -73,6 +73,10 @@ final class CatchUpScheduler {
         return permits.hasWaiters();
     }
 
+    boolean hasWaiters(TailSubscriber<?> subscriber) {
+        return queues.containsKey(subscriber);
+    }
+
     void releasePermit(TailSubscriber<?> subscriber) {
         permits.release(subscriber.tenant, 1);
     }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *       first PUT follows the claim commits. A hedge or retry proves nothing, since the first PUT may have landed.
  * </ul>
  *
- * <p>A probe is faster, and a commit costs no request. So only concurrent reads of a steadily written log omit the probe.
+ * <p>A probe is faster, and a commit costs no request. So the reads of a steadily written log omit the probe, except
+ * isolated ones, which cause few requests, and sequential ones, whose throughput depends on their latency.
  */
 public final class OwnershipConfirmer {
     /** How long a read waits for a commit before it probes. Exceeds the longest commit interval. */
@@ -29,6 +30,10 @@ public final class OwnershipConfirmer {
 
     /** After this many slots, each within {@link #COMMIT_TIMEOUT} of its predecessor, another one is expected. */
     private static final int STEADY_SLOT_COUNT = 8;
+
+    // Bounds on the time since the previous read was confirmed.
+    private static final long MAX_SEQUENTIAL_GAP_NANOS = 20_000_000;
+    private static final long MIN_ISOLATED_GAP_NANOS = 1_000_000_000;
 
     /** Compared by identity. */
     private static final class PendingRead extends CompletableFuture<Void> {}
@@ -49,6 +54,9 @@ public final class OwnershipConfirmer {
     @GuardedBy("this")
     private long steadySlotCount;
 
+    @GuardedBy("this")
+    private long lastConfirmationNanos;
+
     /** Stands for all reads that wait for {@code nextSlot} without a probe. */
     @GuardedBy("this")
     private @Nullable PendingRead deferredReads;
@@ -65,7 +73,7 @@ public final class OwnershipConfirmer {
 
     /** Returns a future that completes once a commit or a probe has confirmed ownership. */
     public synchronized CompletableFuture<Void> confirmRead() {
-        if (firstSlotByRead.isEmpty() || steadySlotCount < STEADY_SLOT_COUNT || !hasRecentSlot()) {
+        if (isIsolatedOrSequential() || steadySlotCount < STEADY_SLOT_COUNT || !hasRecentSlot()) {
             PendingRead read = addRead();
             probeUnlessConfirmed(read);
             return read;
@@ -108,6 +116,13 @@ public final class OwnershipConfirmer {
     }
 
     @GuardedBy("this")
+    private boolean isIsolatedOrSequential() {
+        long gapNanos = context.environment().clock().nanoTime() - lastConfirmationNanos;
+        return firstSlotByRead.isEmpty()
+                && (gapNanos <= MAX_SEQUENTIAL_GAP_NANOS || gapNanos >= MIN_ISOLATED_GAP_NANOS);
+    }
+
+    @GuardedBy("this")
     private boolean hasRecentSlot() {
         return context.environment().clock().nanoTime() - lastIssueNanos < COMMIT_TIMEOUT.toNanos();
     }
@@ -124,7 +139,9 @@ public final class OwnershipConfirmer {
 
     private void completeRead(PendingRead read) {
         synchronized (this) {
-            firstSlotByRead.remove(read);
+            if (firstSlotByRead.remove(read) != null) {
+                lastConfirmationNanos = context.environment().clock().nanoTime();
+            }
         }
         read.complete(null);
     }
