@@ -13,3 +13,14 @@ composed from existing buffers without a copy. These options were compared by ca
 A plain CRC32C accepts intact bytes from the wrong object, and a ranged read never sees the footer that names the key.
 Each entry is therefore masked with a hash of the extent's identity. Masking the result, rather than seeding the
 computation, lets the history generator reuse precomputed block checksums for any key.
+
+## One pass in compaction
+
+Compaction verified its inputs and then computed the output's checksums, because the blocks of the two do not align. Cutting the bytes at
+both kinds of boundary gives at most two pieces for each block, whose checksums combine into both. That saves one of two passes.
+The remaining one takes 0.10 CPU-seconds for each compacted GB (one profile on a shared machine).
+
+| Not built | Reason |
+|---|---|
+| Deriving the output's checksums from the stored ones, reading only the shorter piece | Nothing on the node would verify the bytes before their last other copy is marked |
+| Deriving a checkpoint's checksums from those of the appends | By calculation it saves 0.04 s a GB: appends that cross a block are read anyway, and all are decoded |

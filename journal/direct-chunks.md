@@ -53,3 +53,23 @@ Half of fleet-slice with four moves, one local run each, with the profiler:
   of a short benchmark would gain.
 - **Deriving block checksums from the appends' checksums.** Blocks do not start at append boundaries, so the appends that cross one,
   which hold half of the bytes, would be read anyway.
+
+## A bound on the number of objects
+
+This replaces the threshold of 2 MB, which left a container of the fleet 4.3 times the necessary chunks (`-DlongRun=small-chunks`; the limit is 2).
+The last two columns are from `-DlongRun=saturation`, the first with the parameters of a quarter of fleet-slice.
+
+| Rule | Relative chunk count | Direct bytes at 47 MB/s | At 1,600 MB/s |
+|---|---|---|---|
+| Threshold of 2 MB | 4.34 | 44% (above) | 32% |
+| Each checkpoint keeps its mean chunk above 34 MB | 2.17 | | 0.1% |
+| The same, and a [sparse pack evicts only if that frees it](compaction.md) | 1.48 | | 0.1% |
+| **A token bucket keeps the node's mean chunk above 36 MB** | 1.42 | 26% | 14% |
+
+- A fixed threshold of 8 MB would pass that scenario, but ten equal segments just above it leave eight times the necessary chunks.
+  One of 32 MB is safe, but by calculation it makes under 15% of fleet-slice direct.
+- A direct chunk between packed extents costs two objects, since it ends a compacted chunk. Hence the hysteresis.
+- On a shared machine, the third write of a byte with its read and checksum took 1.0 CPU-second a GB, of the node's 7.6. The 18% of the
+  bytes that lost their direct chunks thus cost 2.4%, and more as the rest of the node gets cheaper.
+- Checkpoints now start at 192 log chunks, so that a container on a 90 ms tick reaches its 15 s. At 47 MB/s, table PUTs fell from 56 to 37
+  per GB and journal PUTs from 99 to 75, together with larger compaction batches. The direct share did not change. The effect on the CPU was not measured alone.
