@@ -1,5 +1,7 @@
 package io.epochstore.client.frame;
 
+import io.netty.channel.WriteBufferWaterMark;
+import javax.net.ssl.SSLException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
@@ -44,6 +46,7 @@ final class TcpSocket implements NodeSocket {
     private final EventLoop ioLoop;
     private volatile @Nullable Channel channel;
     private volatile boolean closed;
+    private RecordEncryptor encryptor;
 
     TcpSocket(String address, SocketCredentials credentials, SocketThreads threads) {
         this.address = address;
@@ -72,6 +75,18 @@ final class TcpSocket implements NodeSocket {
 
     @Override
     public void write(ByteBuf bytes, Runnable onWritten) {
+        if (System.getenv("EXP_DIRECT") != null && credentials.tls() != null) {
+            executeTask(() -> {
+                var context = channel.pipeline().firstContext();
+                if (encryptor == null) encryptor = new RecordEncryptor(((SslHandler) context.handler()).engine());
+                try {
+                    context.writeAndFlush(encryptor.encrypt(bytes, context.alloc())).addListener(result -> onWritten.run());
+                } catch (SSLException failure) {
+                    close();
+                }
+            });
+            return;
+        }
         requireNonNull(channel).writeAndFlush(bytes).addListener(result -> {
             if (result.isSuccess()) {
                 onWritten.run();
@@ -146,6 +161,10 @@ final class TcpSocket implements NodeSocket {
             SslHandler tls = tlsContext.newHandler(context.alloc(), hostAndPort.getHost(), hostAndPort.getPort());
             // The call has its own timeout.
             tls.setHandshakeTimeoutMillis(0);
+            if (System.getenv("EXP_TUNE") != null) {
+                tls.setWrapDataSize(128 << 10);
+                context.channel().config().setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 512 << 10));
+            }
             context.pipeline().addFirst(tls);
         }
 
