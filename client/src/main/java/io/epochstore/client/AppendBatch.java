@@ -9,8 +9,8 @@ import java.util.List;
 
 /** Builds one append message. The payloads are joined without a copy. Not thread-safe. */
 final class AppendBatch {
-    /** Only a message with a single append is larger. */
-    private static final int MAX_PAYLOAD_BYTES = 1 << 20;
+    /** Only a message with a single append is larger. Netty does not pool a buffer above 1 MiB. */
+    private static final int MAX_PAYLOAD_BYTES = 384 << 10;
 
     private final AppendRequest.Builder request = AppendRequest.newBuilder();
     private final List<ByteString> payloads = new ArrayList<>();

@@ -23,6 +23,7 @@ import io.epochstore.server.security.TokenDigest;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.net.InetAddress;
@@ -89,7 +90,7 @@ final class FrameTransportTest {
         for (int index = 0; index < 8; index++) {
             int bodyBytes = (12 << 20) + index;
             socket.write(
-                    FrameFormat.allocateFrame(socket.getAllocator(), FrameType.MESSAGE, bodyBytes)
+                    allocator -> FrameFormat.allocateFrame(allocator, FrameType.MESSAGE, bodyBytes)
                             .writeZero(bodyBytes),
                     unwritten::countDown);
         }
@@ -176,8 +177,8 @@ final class FrameTransportTest {
             CallOpening.Builder opening = CallOpening.newBuilder()
                     .setMethodName(SegmentServiceGrpc.getAppendMethod().getFullMethodName());
             Optional.ofNullable(authorization).ifPresent(opening::setAuthorization);
-            ByteBuf frame = FrameFormat.encodeFrame(socket.getAllocator(), FrameType.OPEN, opening.build());
-            socket.write(FrameFormat.prependPreface(socket.getAllocator(), frame), () -> {});
+            ByteBuf frame = FrameFormat.encodeFrame(ByteBufAllocator.DEFAULT, FrameType.OPEN, opening.build());
+            socket.write(allocator -> FrameFormat.prependPreface(allocator, frame), () -> {});
         }
 
         @Override

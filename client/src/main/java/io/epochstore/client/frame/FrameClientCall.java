@@ -15,7 +15,6 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,7 +44,7 @@ public final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
     private final Supplier<ClientCall<Q, R>> fallbackFactory;
     private final List<Q> earlyRequests = new ArrayList<>();
     private final AtomicLong unsentBytes = new AtomicLong();
-    private final AtomicReference<@Nullable Runnable> pendingPing = new AtomicReference<>();
+    private final AtomicReference<@Nullable Listener<?>> pendingPing = new AtomicReference<>();
     private volatile boolean inputReceived;
     private Listener<R> listener = new Listener<>() {};
     private NodeTransport.Timer keepaliveTimer = NodeTransport.Timer.NONE;
@@ -98,7 +97,7 @@ public final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
         if (fallback != null) {
             fallback.sendMessage(request);
         } else if (state == State.OPEN) {
-            writeFrame(codec.requestEncoder().apply(request, socket.getAllocator()));
+            writeRequest(request);
         } else if (state == State.OPENING) {
             earlyRequests.add(request);
         }
@@ -132,14 +131,14 @@ public final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
     }
 
     /**
-     * Returns a call that succeeds, without a response, when this connection next receives anything. It also does when the
-     * socket closes, which the streaming call reports. It replaces any pending ping.
+     * Returns a call that succeeds, without a response, when this connection next receives anything. It replaces any pending
+     * ping.
      */
     public <P, S> ClientCall<P, S> createPing() {
         return new ClientCall<>() {
             @Override
             public void start(Listener<S> pingListener, Metadata pingHeaders) {
-                pendingPing.set(() -> pingListener.onClose(Status.OK, new Metadata()));
+                pendingPing.set(pingListener);
                 sendKeepalive();
             }
 
@@ -157,10 +156,10 @@ public final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
         };
     }
 
-    private void completePing() {
-        Runnable completion = pendingPing.getAndSet(null);
-        if (completion != null) {
-            completion.run();
+    private void completePing(Status status) {
+        Listener<?> pingListener = pendingPing.getAndSet(null);
+        if (pingListener != null) {
+            pingListener.onClose(status, new Metadata());
         }
     }
 
@@ -176,16 +175,16 @@ public final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
 
     private void sendKeepalive() {
         if (state == State.OPEN) {
-            writeFrame(FrameFormat.allocateFrame(socket.getAllocator(), FrameType.KEEPALIVE, 0));
+            socket.write(allocator -> FrameFormat.allocateFrame(allocator, FrameType.KEEPALIVE, 0), () -> {});
         }
     }
 
-    private void writeFrame(ByteBuf frame) {
-        int frameBytes = frame.readableBytes();
-        unsentBytes.addAndGet(frameBytes);
-        socket.write(frame, () -> {
-            long remainingBytes = unsentBytes.addAndGet(-frameBytes);
-            if (remainingBytes < SEND_BUFFER_BYTES && remainingBytes + frameBytes >= SEND_BUFFER_BYTES) {
+    private void writeRequest(Q request) {
+        int requestBytes = codec.requestSizer().applyAsInt(request);
+        unsentBytes.addAndGet(requestBytes);
+        socket.write(allocator -> codec.requestEncoder().apply(request, allocator), () -> {
+            long remainingBytes = unsentBytes.addAndGet(-requestBytes);
+            if (remainingBytes < SEND_BUFFER_BYTES && remainingBytes + requestBytes >= SEND_BUFFER_BYTES) {
                 listener.onReady();
             }
         });
@@ -226,7 +225,7 @@ public final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
         state = State.CLOSED;
         keepaliveTimer.cancel();
         socket.close();
-        completePing();
+        completePing(Status.CANCELLED);
     }
 
     /** Decodes on the socket's thread. The call's listener passes each event to the event loop. */
@@ -246,15 +245,16 @@ public final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
                     CallOpening.newBuilder().setMethodName(codec.method().getFullMethodName());
             Optional.ofNullable(clusterId).ifPresent(opening::setClusterId);
             Optional.ofNullable(authorization).ifPresent(opening::setAuthorization);
-            ByteBufAllocator allocator = socket.getAllocator();
-            writeFrame(FrameFormat.prependPreface(
-                    allocator, FrameFormat.encodeFrame(allocator, FrameType.OPEN, opening.build())));
+            socket.write(
+                    allocator -> FrameFormat.prependPreface(
+                            allocator, FrameFormat.encodeFrame(allocator, FrameType.OPEN, opening.build())),
+                    () -> {});
         }
 
         @Override
         public void onInput(ByteBuf bytes) {
             inputReceived = true;
-            completePing();
+            completePing(Status.OK);
             try {
                 while (!ended && bytes.isReadable()) {
                     decoder.decodeFrame(bytes);

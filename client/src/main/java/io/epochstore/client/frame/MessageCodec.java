@@ -21,20 +21,26 @@ import io.netty.buffer.UnpooledHeapByteBuf;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** Converts the messages of one streaming method to frames and back. Thread-safe. */
 public record MessageCodec<Q, R>(
         MethodDescriptor<Q, R> method,
+        ToIntFunction<Q> requestSizer,
         BiFunction<Q, ByteBufAllocator, ByteBuf> requestEncoder,
         Function<ByteBuf, R> responseDecoder) {
     private static final long ANY_OFFSET = -1;
 
     public static final MessageCodec<AppendRequest, AppendResponse> APPEND = new MessageCodec<>(
-            SegmentServiceGrpc.getAppendMethod(), MessageCodec::encodeAppends, MessageCodec::decodeReplies);
+            SegmentServiceGrpc.getAppendMethod(),
+            MessageCodec::computeBodyBytes,
+            MessageCodec::encodeAppends,
+            MessageCodec::decodeReplies);
 
     public static final MessageCodec<SubscribeRequest, SubscribeResponse> SUBSCRIBE = new MessageCodec<>(
             SegmentServiceGrpc.getSubscribeMethod(),
+            SubscribeRequest::getSerializedSize,
             (request, allocator) -> FrameFormat.encodeFrame(allocator, FrameType.MESSAGE, request),
             MessageCodec::decodeEvents);
 
@@ -47,13 +53,15 @@ public record MessageCodec<Q, R>(
                 .findFirst();
     }
 
-    private static ByteBuf encodeAppends(AppendRequest request, ByteBufAllocator allocator) {
-        int count = request.getAppendsCount();
-        int bodyBytes = Integer.BYTES
-                + count * (Long.BYTES + FrameFormat.APPEND_RECORD_BYTES)
+    private static int computeBodyBytes(AppendRequest request) {
+        return Integer.BYTES
+                + request.getAppendsCount() * (Long.BYTES + FrameFormat.APPEND_RECORD_BYTES)
                 + request.getPayload().size();
-        ByteBuf frame = FrameFormat.allocateFrame(allocator, FrameType.MESSAGE, bodyBytes)
-                .writeIntLE(count);
+    }
+
+    private static ByteBuf encodeAppends(AppendRequest request, ByteBufAllocator allocator) {
+        ByteBuf frame = FrameFormat.allocateFrame(allocator, FrameType.MESSAGE, computeBodyBytes(request))
+                .writeIntLE(request.getAppendsCount());
         for (AppendHeader append : request.getAppendsList()) {
             frame.writeLongLE(append.getRequestId());
         }

@@ -3,6 +3,7 @@ package io.epochstore.client.frame;
 import io.grpc.MethodDescriptor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A byte stream to a node. Thread-safe. */
@@ -10,10 +11,11 @@ public interface NodeSocket {
     /** Starts to connect. {@code method} is the call for which the socket obtains credentials. */
     void connect(MethodDescriptor<?, ?> method, Listener listener);
 
-    ByteBufAllocator getAllocator();
-
-    /** Sends and releases {@code bytes}, and then runs {@code onWritten} on any thread. The socket must have connected. */
-    void write(ByteBuf bytes, Runnable onWritten);
+    /**
+     * Sends and releases the result of {@code encoder}, and then runs {@code onWritten}. Both run on any thread. The socket must
+     * have connected.
+     */
+    void write(Function<ByteBufAllocator, ByteBuf> encoder, Runnable onWritten);
 
     /** Discards unsent bytes. Idempotent. */
     void close();

@@ -1,7 +1,5 @@
 package io.epochstore.client.frame;
 
-import io.netty.channel.WriteBufferWaterMark;
-import javax.net.ssl.SSLException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
@@ -18,6 +16,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A TCP connection, with TLS if the credentials have it. It tries each IP address of its host in turn. Thread-safe. */
@@ -39,6 +39,12 @@ final class TcpSocket implements NodeSocket {
 
     private static final int MAX_SOCKET_READ_BYTES = 1 << 20;
 
+    /** By default, Netty copies each record's plaintext to a buffer of its own. */
+    private static final int TLS_WRAP_BYTES = 128 << 10;
+
+    /** TLS writes at most the high mark in one system call, which by default is 64 KiB. */
+    private static final WriteBufferWaterMark SOCKET_WRITE_BYTES = new WriteBufferWaterMark(256 << 10, 512 << 10);
+
     private final String address;
     private final HostAndPort hostAndPort;
     private final SocketCredentials credentials;
@@ -46,7 +52,6 @@ final class TcpSocket implements NodeSocket {
     private final EventLoop ioLoop;
     private volatile @Nullable Channel channel;
     private volatile boolean closed;
-    private RecordEncryptor encryptor;
 
     TcpSocket(String address, SocketCredentials credentials, SocketThreads threads) {
         this.address = address;
@@ -68,30 +73,21 @@ final class TcpSocket implements NodeSocket {
         });
     }
 
+    /** Encodes on the thread that encrypts and sends, so that the bytes are still in its processor's cache. */
     @Override
-    public ByteBufAllocator getAllocator() {
-        return ByteBufAllocator.DEFAULT;
-    }
-
-    @Override
-    public void write(ByteBuf bytes, Runnable onWritten) {
-        if (System.getenv("EXP_DIRECT") != null && credentials.tls() != null) {
-            executeTask(() -> {
-                var context = channel.pipeline().firstContext();
-                if (encryptor == null) encryptor = new RecordEncryptor(((SslHandler) context.handler()).engine());
-                try {
-                    context.writeAndFlush(encryptor.encrypt(bytes, context.alloc())).addListener(result -> onWritten.run());
-                } catch (SSLException failure) {
-                    close();
-                }
-            });
-            return;
-        }
-        requireNonNull(channel).writeAndFlush(bytes).addListener(result -> {
-            if (result.isSuccess()) {
-                onWritten.run();
-            } else {
-                close();
+    public void write(Function<ByteBufAllocator, ByteBuf> encoder, Runnable onWritten) {
+        Channel connected = requireNonNull(channel);
+        executeTask(() -> {
+            try {
+                connected.writeAndFlush(encoder.apply(connected.alloc())).addListener(result -> {
+                    if (result.isSuccess()) {
+                        onWritten.run();
+                    } else {
+                        closeChannel();
+                    }
+                });
+            } catch (RuntimeException | Error failure) {
+                connected.pipeline().fireExceptionCaught(failure);
             }
         });
     }
@@ -99,15 +95,17 @@ final class TcpSocket implements NodeSocket {
     @Override
     public void close() {
         closed = true;
-        executeTask(() -> {
-            Channel current = channel;
-            ChannelHandlerContext first =
-                    current == null ? null : current.pipeline().firstContext();
-            if (first != null) {
-                // This bypasses the shutdown of TLS, which would wait for the unsent bytes.
-                var unused = first.close();
-            }
-        });
+        executeTask(this::closeChannel);
+    }
+
+    /** Bypasses the shutdown of TLS, which would wait for the unsent bytes. */
+    private void closeChannel() {
+        Channel current = channel;
+        ChannelHandlerContext first =
+                current == null ? null : current.pipeline().firstContext();
+        if (first != null) {
+            var unused = first.close();
+        }
     }
 
     private void executeTask(Runnable task) {
@@ -129,6 +127,7 @@ final class TcpSocket implements NodeSocket {
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(16))
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, SOCKET_WRITE_BYTES)
                 .handler(new EventHandler(method, listener))
                 .connect(hosts.next(), hostAndPort.getPort());
         channel = connection.channel();
@@ -161,10 +160,7 @@ final class TcpSocket implements NodeSocket {
             SslHandler tls = tlsContext.newHandler(context.alloc(), hostAndPort.getHost(), hostAndPort.getPort());
             // The call has its own timeout.
             tls.setHandshakeTimeoutMillis(0);
-            if (System.getenv("EXP_TUNE") != null) {
-                tls.setWrapDataSize(128 << 10);
-                context.channel().config().setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 512 << 10));
-            }
+            tls.setWrapDataSize(TLS_WRAP_BYTES);
             context.pipeline().addFirst(tls);
         }
 
@@ -198,7 +194,7 @@ final class TcpSocket implements NodeSocket {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             failure = Objects.requireNonNullElse(failure, cause);
-            close();
+            closeChannel();
         }
 
         @Override

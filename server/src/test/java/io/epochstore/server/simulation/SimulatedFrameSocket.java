@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -48,13 +49,8 @@ final class SimulatedFrameSocket implements NodeSocket {
     }
 
     @Override
-    public ByteBufAllocator getAllocator() {
-        return ALLOCATOR;
-    }
-
-    @Override
-    public void write(ByteBuf bytes, Runnable onWritten) {
-        sendBytes(connection.getClientSocket(), bytes, part -> serverReceiver.accept(part));
+    public void write(Function<ByteBufAllocator, ByteBuf> encoder, Runnable onWritten) {
+        sendBytes(connection.getClientSocket(), encoder.apply(ALLOCATOR), part -> serverReceiver.accept(part));
         connection.getClientSocket().execute(onWritten);
     }
 
