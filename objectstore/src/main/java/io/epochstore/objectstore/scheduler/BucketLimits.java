@@ -66,9 +66,8 @@ final class BucketLimits {
         return Math.min(writeRate.getRefillDelayNanos(), totalRate.getRefillDelayNanos());
     }
 
-    /** Appends that are {@code withinShare} may borrow tokens, since background work takes every spare one. */
-    boolean canStart(Request<?> request, boolean withinShare) {
-        boolean mayBorrow = withinShare && request.getEffectiveClass() == RequestClass.APPEND;
+    /** {@code mayBorrow} holds while an append waits: background work takes every spare token, so a tick would find none. */
+    boolean canStart(Request<?> request, boolean mayBorrow) {
         return totalRate.hasToken(mayBorrow)
                 && (!request.isWrite() || writeRate.hasToken(mayBorrow))
                 && hasCapacity(request);

@@ -71,8 +71,12 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
         return !(this instanceof Read || this instanceof Listing);
     }
 
+    final boolean isForAppend() {
+        return tag.requestClass() == RequestClass.APPEND;
+    }
+
     final boolean isLogPut() {
-        return this instanceof Create && tag.requestClass() == RequestClass.APPEND;
+        return this instanceof Create && isForAppend();
     }
 
     /** Returns the number of requests as which the store counts one attempt. */

@@ -33,6 +33,7 @@ final class RequestQueue {
     private final Map<RequestClass, ClassQueue> writeQueues = new EnumMap<>(RequestClass.class);
     private final List<ClassQueue> queuesByPriority = new ArrayList<>();
     private int requestCount;
+    private int appendCount;
 
     RequestQueue() {
         for (RequestClass requestClass : RequestClass.values()) {
@@ -56,12 +57,14 @@ final class RequestQueue {
     void addRequest(Request<?> request) {
         getQueue(request).addRequest(request);
         requestCount++;
+        appendCount += request.isForAppend() ? 1 : 0;
     }
 
     /** Removes {@code request}, whose effective class must be the one with which it was added. */
     void removeRequest(Request<?> request) {
         getQueue(request).removeRequest(request);
         requestCount--;
+        appendCount -= request.isForAppend() ? 1 : 0;
     }
 
     /** Charges the class of {@code request} for an attempt, and ends the turn of its tenant and session. */
@@ -79,7 +82,7 @@ final class RequestQueue {
             boolean writesNeedCredit = false;
             for (ClassQueue queue : queuesByPriority) {
                 Request<?> request = queue.findRequest(session -> limits.hasConnectionFor(session, queue.requestClass));
-                if (request != null && limits.canStart(request, queue.credit > 0)) {
+                if (request != null && limits.canStart(request, appendCount > 0)) {
                     if (queue.credit > 0) {
                         return request;
                     }

@@ -138,7 +138,7 @@ public final class StoreScheduler {
             return startAttempt(request, nowNanos);
         }
         refillTokens(nowNanos);
-        if (queue.getRequestCount() == 0 && limits.canStart(request, true)) {
+        if (queue.getRequestCount() == 0 && limits.canStart(request, request.isForAppend())) {
             limits.takeTokens(request);
             return startAttempt(request, nowNanos);
         }
@@ -268,7 +268,7 @@ public final class StoreScheduler {
         RetryPolicy retries = request.session.retries;
         long delayNanos = retries.computeDelayNanos(request.failureCount, environment.random());
         // Faster retries would shorten the outage that a limited number of attempts survives.
-        if (request.tag.requestClass() != RequestClass.APPEND || !retries.isUnlimited()) {
+        if (!request.isForAppend() || !retries.isUnlimited()) {
             delayRequest(request, nowNanos, delayNanos);
         } else if (request.failureCount <= IMMEDIATE_RETRY_COUNT) {
             queueNextAttempt(request, nowNanos);
