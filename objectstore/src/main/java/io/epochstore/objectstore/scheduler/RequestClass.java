@@ -5,10 +5,10 @@ import java.util.function.Supplier;
 /** The purpose of a store request, in order of priority. A task selects it with {@link #call} or a {@link RequestTag}. */
 public enum RequestClass {
     /** Log PUTs, and whatever else an append waits for. The class of a task without a tag. */
-    APPEND(6, 64),
-    /** The requests of a class that {@link StoreSession#setPromoted} has promoted. */
-    PROMOTED(6, 4),
-    TAKEOVER(4, 8),
+    APPEND(8, 64),
+    /** Checkpoints and deletions that have fallen behind. To catch up, they need a larger share than the log. */
+    PROMOTED(10, 4),
+    TAKEOVER(6, 16),
     CHECKPOINT(1.5, 2),
     /** Queries and small reads. */
     QUERY(1.5, 2),

@@ -97,7 +97,7 @@ public final class StoreSession extends ForwardingObjectStore {
         return awaitResult(new Request.Listing(this, prefix, cursor));
     }
 
-    /** Gives the waiting and later requests of {@code requestClass} as large a share as appends have, or ends that. */
+    /** Moves the waiting and later requests of {@code requestClass} to {@link RequestClass#PROMOTED}, or back. */
     public void setPromoted(RequestClass requestClass, boolean promoted) {
         scheduler.setPromoted(this, requestClass, promoted);
     }

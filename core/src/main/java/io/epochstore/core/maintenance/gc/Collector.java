@@ -38,7 +38,7 @@ public final class Collector {
     /** Constant, because an exponential backoff would let one failed key in every request stall the collector. */
     private static final Duration PARTIAL_FAILURE_DELAY = Duration.ofSeconds(2);
 
-    /** Older garbage competes with appends as an equal, which bounds the backlog under lasting throttling. */
+    /** Older garbage competes with appends, which bounds the backlog under lasting throttling. */
     private static final Duration PROMOTION_AGE = Duration.ofMinutes(3);
 
     /** Fewer deletions of a failed batch do not justify a publication of their own, which makes requests and garbage too. */
