@@ -71,6 +71,6 @@ final class RandomConfig {
                         List.of(choices.drawDuration(200, 2000), Duration.ofSeconds(10), Duration.ofMinutes(1)),
                         choices.drawDuration(500, 4000)),
                 choices.drawMagnitude(24, 400),
-                new SchedulerSettings(choices.drawMagnitude(16, 448), null));
+                new SchedulerSettings(choices.drawMagnitude(64, 448), null));
     }
 }

@@ -39,8 +39,8 @@ public enum RequestClass {
         new RequestTag(this, RequestTag.NO_TENANT).run(action);
     }
 
-    /** Returns whether no append depends on this class, so that {@link TransferLimit} may delay it. */
+    /** Returns whether no append waits for this class, so that {@link TransferLimit} may delay it. */
     boolean isDeferrable() {
-        return compareTo(CHECKPOINT) > 0;
+        return compareTo(CHECKPOINT) >= 0;
     }
 }
