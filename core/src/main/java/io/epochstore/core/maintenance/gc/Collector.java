@@ -106,13 +106,19 @@ public final class Collector {
     private Duration runPass() {
         long previousCount = collectedCount.get();
         try {
-            return collectBatch() == BatchResult.FULL ? Duration.ZERO : settings.interval();
+            return collectBatch() == BatchResult.FULL ? Duration.ZERO : drawInterval();
         } catch (ObjectStoreException failure) {
             if (!failure.isRetryable() || collectedCount.get() == previousCount) {
                 throw failure;
             }
             return PARTIAL_FAILURE_DELAY;
         }
+    }
+
+    /** Containers that start together would otherwise delete together, and exhaust the store's limit for a moment. */
+    private Duration drawInterval() {
+        long meanNanos = settings.interval().toNanos();
+        return Duration.ofNanos(meanNanos / 2 + context.environment().random().nextLong(meanNanos));
     }
 
     private void collectCurrentJournalMarks() {
