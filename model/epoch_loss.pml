@@ -1,7 +1,7 @@
 /* An owner has claimed epoch 1, and may crash at any time. The store then loses that epoch's record or its last log
  * chunk, and a contender takes over with whatever the owner had reported. It may also find the store intact.
  * The assertions: an append is lost only if no evidence of it remains, and an intact store is never refused.
- * Not covered: a lost epoch record whose owner, or a contender for it, is only paused (see docs/takeover.md).
+ * second_claimant.pml covers an owner or a contender that is only paused.
  * Each MUTANT_* flag removes one rule of docs/takeover.md and must violate an assertion.
  * Code: owner is EpochOwner and Collector; contender is EpochSearch and SlotScanner. */
 

@@ -1,5 +1,6 @@
 package io.epochstore.objectstore;
 
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -57,7 +58,16 @@ public interface ObjectStore {
 
     /** Like {@link #read}, but does not block. The result may complete on an I/O thread. */
     default CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
-        return scheduler.fork("read", () -> read(key, range));
+        var result = new CompletableFuture<Optional<ObjectContent>>();
+        Futures.addCallback(
+                scheduler.fork("read", () -> read(key, range)),
+                content -> {
+                    if (!result.complete(content)) {
+                        content.ifPresent(ObjectContent::close);
+                    }
+                },
+                result::completeExceptionally);
+        return result;
     }
 
     /** Deletes up to {@link #MAX_DELETE_KEYS} keys. An absent key counts as deleted. */

@@ -1,5 +1,6 @@
 package io.epochstore.core.api;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,6 +19,21 @@ public interface Container extends SegmentStore {
      * are refused. On any other failure the instance terminates, and {@link #getTermination()} has the reason.
      */
     CompletableFuture<ContainerStatus> open(TakeoverHint hint);
+
+    /**
+     * Returns the offer for {@link #handOffTo} of the instance that owns {@code ownerEpoch}. It follows any prefetch, and
+     * waits while the bucket of the next epoch record is down.
+     */
+    CompletableFuture<HandoffOffer> createOffer(long ownerEpoch);
+
+    /**
+     * Finishes the operations that have a log slot, creates the next epoch for the instance that made {@code offer}, and
+     * terminates. The result is empty if this instance had no epoch to hand off.
+     */
+    CompletableFuture<Optional<HandoffGrant>> handOffTo(HandoffOffer offer);
+
+    /** Like {@link #open}, but needs no takeover if {@code grant} answers this instance's latest offer. */
+    CompletableFuture<ContainerStatus> acceptHandoff(HandoffGrant grant);
 
     /** Finishes the operations that have a log slot, seals the epoch, terminates and returns the successor's hint. */
     CompletableFuture<TakeoverHint> handOff();

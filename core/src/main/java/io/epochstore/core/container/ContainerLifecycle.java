@@ -6,6 +6,8 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.HandoffGrant;
+import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.format.journal.JournalState;
@@ -14,6 +16,7 @@ import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.MemoryAccount;
 import io.epochstore.core.write.command.Command;
+import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.SerialExecutor;
 import java.time.Duration;
@@ -36,9 +39,9 @@ import org.slf4j.LoggerFactory;
  * NEW          queued        OPENING: open
  * OPENING      queued        SERVING: the epoch is claimed. DAMAGED: the takeover needs a damaged object
  * DAMAGED      refused       SERVING: the periodic takeover succeeds, after a restore of the object or a repair
- * SERVING      served        HANDING_OFF: handOff. RENEWING: the journal is full and the prefetch has ended
- * RENEWING     queued        SERVING: the log is drained and sealed, and the next epoch is claimed. DAMAGED: as above
- * HANDING_OFF  refused       TERMINATED: the log is drained and sealed
+ * SERVING      served        HANDING_OFF: handOff. RENEWING: the journal is full, or the placement outdated
+ * RENEWING     queued        SERVING: the instance has handed the container to itself. DAMAGED: as above
+ * HANDING_OFF  refused       TERMINATED: the next epoch is granted, or this one sealed
  * TERMINATED   refused       none
  * </pre>
  *
@@ -49,6 +52,8 @@ final class ContainerLifecycle {
     private static final Logger LOG = LoggerFactory.getLogger(ContainerLifecycle.class);
     private static final int MAX_QUEUED_REQUESTS = 65_536;
     private static final Duration DAMAGED_RETRY_DELAY = Duration.ofSeconds(2);
+
+    private static final Duration PLACEMENT_CHECK_INTERVAL = Duration.ofMillis(200);
 
     private enum Phase {
         NEW(ContainerStatus.State.NEW),
@@ -82,11 +87,14 @@ final class ContainerLifecycle {
     private final CompletableFuture<TakeoverHint> handedOff = new CompletableFuture<>();
     private final CompletableFuture<Termination> termination = new CompletableFuture<>();
 
-    /** The scope of the next takeover or seal. A successful takeover turns it into {@code ownerScope}. */
-    private EpochScope nextScope;
+    /** The transition to the next epoch. If it succeeds, its scope becomes {@code ownerScope}. */
+    private EpochTransition transition;
 
     private @Nullable EpochScope ownerScope;
     private ContainerException refusal;
+    private Cancellable placementCheck = () -> {};
+    private boolean renewalStarted;
+    private @Nullable HandoffGrant issuedGrant;
     private volatile boolean retentionPaused;
 
     // Written on the executor, and read by getStatus.
@@ -105,7 +113,7 @@ final class ContainerLifecycle {
                 node.appendMemory().getBudget(),
                 () -> owner == null || node.appendMemory().getServedContainerCount() > 1);
         instance = new InstanceResources(account, new LoadCounters(), this::submitCommand, () -> retentionPaused);
-        nextScope = new EpochScope(node, containerId, loadBytesPerSecond);
+        transition = new EpochTransition(node, containerId, loadBytesPerSecond);
         refusal = new ContainerException(
                 ErrorCode.NOT_OWNER, "node " + node.nodeId() + " has ended its epoch of container " + containerId);
     }
@@ -128,29 +136,40 @@ final class ContainerLifecycle {
 
     CompletableFuture<Void> prefetch(TakeoverHint hint) {
         CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-        return done.thenComposeAsync(_ -> phase == Phase.NEW ? nextScope.prefetch(hint) : done, executor);
+        return done.thenComposeAsync(_ -> phase == Phase.NEW ? transition.prefetchState(hint) : done, executor);
+    }
+
+    CompletableFuture<HandoffOffer> createOffer(long ownerEpoch) {
+        return CompletableFuture.allOf()
+                .thenComposeAsync(
+                        _ -> phase == Phase.NEW
+                                ? transition.createOffer(ownerEpoch)
+                                : CompletableFuture.failedFuture(refusal),
+                        executor);
     }
 
     CompletableFuture<ContainerStatus> open(TakeoverHint hint) {
-        executor.execute(() -> {
-            if (phase == Phase.NEW) {
-                phase = Phase.OPENING;
-                claimEpoch(hint);
-            }
-        });
-        return opened;
+        return openOnce(() -> claimEpoch(hint));
+    }
+
+    CompletableFuture<ContainerStatus> acceptHandoff(HandoffGrant grant) {
+        return openOnce(() -> acceptGrant(grant));
     }
 
     CompletableFuture<TakeoverHint> handOff() {
-        executor.execute(() -> {
-            if (phase == Phase.NEW) {
-                finishHandoff();
-            } else {
-                dispatch(new Request(
-                        current -> endEpoch(current, Phase.HANDING_OFF, this::finishHandoff), this::onHandoffRefused));
-            }
-        });
+        startHandoff(stopped -> continueAfter(transition.sealEpoch(stopped), _ -> finishHandoff()));
         return handedOff;
+    }
+
+    CompletableFuture<Optional<HandoffGrant>> handOffTo(HandoffOffer offer) {
+        startHandoff(stopped -> continueAfter(
+                transition.grantEpoch(stopped, offer),
+                grant -> {
+                    issuedGrant = grant;
+                    finishHandoff();
+                },
+                this::onGrantFailed));
+        return handedOff.thenApply(_ -> Optional.ofNullable(issuedGrant));
     }
 
     void close() {
@@ -211,8 +230,38 @@ final class ContainerLifecycle {
         }
     }
 
+    private CompletableFuture<ContainerStatus> openOnce(Runnable startClaim) {
+        executor.execute(() -> {
+            if (phase == Phase.NEW) {
+                phase = Phase.OPENING;
+                startClaim.run();
+            }
+        });
+        return opened;
+    }
+
+    private void startHandoff(Consumer<EpochTransition.StoppedEpoch> onStopped) {
+        executor.execute(() -> {
+            if (phase == Phase.NEW) {
+                finishHandoff();
+            } else {
+                dispatch(new Request(
+                        current -> endEpoch(current, Phase.HANDING_OFF, onStopped), this::onHandoffRefused));
+            }
+        });
+    }
+
     private void claimEpoch(TakeoverHint hint) {
-        continueAfter(nextScope.claim(hint), this::startServing, cause -> {
+        serveAfter(transition.claimEpoch(hint), hint);
+    }
+
+    private void acceptGrant(HandoffGrant grant) {
+        serveAfter(transition.acceptGrant(grant), grant.position());
+    }
+
+    /** If damage stops {@code claim}, ordinary takeovers with {@code hint} follow. */
+    private void serveAfter(CompletableFuture<EpochTransition.Claim> claim, TakeoverHint hint) {
+        continueAfter(claim, this::startServing, cause -> {
             if (cause instanceof CorruptObjectException damage && phase != Phase.TERMINATED) {
                 retryClaimLater(hint, damage);
             } else {
@@ -232,8 +281,8 @@ final class ContainerLifecycle {
         blockedTakeover = new BlockedTakeover(
                 damage, previous == null ? node.environment().clock().nanoTime() : previous.startNanos());
         phase = Phase.DAMAGED;
-        nextScope.cancel();
-        nextScope = new EpochScope(node, containerId, loadBytesPerSecond);
+        transition.getScope().cancel();
+        transition = new EpochTransition(node, containerId, loadBytesPerSecond);
         dispatchQueued();
         executor.schedule(DAMAGED_RETRY_DELAY, () -> {
             if (phase == Phase.DAMAGED) {
@@ -242,30 +291,31 @@ final class ContainerLifecycle {
         });
     }
 
-    private void startServing(EpochScope.Claim claim) {
-        EpochScope scope = nextScope;
+    private void startServing(EpochTransition.Claim claim) {
+        EpochScope scope = transition.getScope();
         ownerScope = scope;
-        nextScope = new EpochScope(node, containerId, loadBytesPerSecond);
+        transition = new EpochTransition(node, containerId, loadBytesPerSecond);
         JournalState journal = claim.state().journal();
         var context = new EpochContext(
                 scope.getEnvironment(),
                 node.environment().scheduler(),
                 scope.getStore(),
                 scope.getDamage(),
-                journal.epoch(),
+                claim.journal(),
                 executor,
                 node.allocator(),
                 cause -> executor.execute(() -> onEpochFailure(scope, cause)));
-        var newOwner = new EpochOwner(node, scope, context, claim.state(), instance);
+        var newOwner = new EpochOwner(node, scope, context, claim, instance);
         owner = newOwner;
         takeoverCost = claim.cost();
         phase = Phase.SERVING;
         blockedTakeover = null;
         LOG.debug("Container {} serves epoch {} after {}", containerId, journal.epoch(), claim.cost());
-        var _ = scope.warmUpTables(scope.openTables(journal));
+        renewalStarted = false;
 
         newOwner.start();
         continueAfter(newOwner.whenJournalFull(), _ -> renewEpoch(newOwner));
+        schedulePlacementCheck(newOwner);
         opened.complete(getStatus());
         dispatchQueued();
     }
@@ -276,23 +326,60 @@ final class ContainerLifecycle {
         }
     }
 
-    private void renewEpoch(EpochOwner current) {
-        continueAfter(nextScope.prefetch(current.getPosition()).exceptionally(_ -> null), _ -> {
-            if (phase == Phase.SERVING) {
-                endEpoch(current, Phase.RENEWING, () -> claimEpoch(lastPosition));
+    private void schedulePlacementCheck(EpochOwner current) {
+        // With one bucket, only a new bucket record can outdate the placement, and no append waits for that move.
+        Duration interval = node.buckets().getRecord().getBucketCount() > 1
+                ? PLACEMENT_CHECK_INTERVAL
+                : node.config().gc().interval();
+        placementCheck = executor.schedule(interval, () -> {
+            schedulePlacementCheck(current);
+            if (current.getPlacement().isOutdated(node.buckets())) {
+                renewEpoch(current);
             }
         });
     }
 
-    /** The handoff path: refuses or queues new requests, drains the log, stops the epoch and seals it. */
-    private void endEpoch(EpochOwner current, Phase nextPhase, Runnable onSealed) {
+    /** Hands the container to this instance. Without a prefetch, the log headers come from memory, up to a grant's size. */
+    private void renewEpoch(EpochOwner current) {
+        if (renewalStarted || !current.equals(owner)) {
+            return;
+        }
+        renewalStarted = true;
+        TakeoverHint position = current.getPosition();
+        if (current.getPlacement().logBuckets().stream().anyMatch(node.buckets()::isHealthy)) {
+            var _ = transition.prefetchState(position);
+        }
+        continueAfter(transition.createOffer(position.epoch()), offer -> {
+            if (phase == Phase.SERVING) {
+                endEpoch(
+                        current,
+                        Phase.RENEWING,
+                        stopped -> continueAfter(
+                                transition.grantEpoch(stopped, offer), this::acceptGrant, this::onGrantFailed));
+            }
+        });
+    }
+
+    /** Refuses or queues new requests, and stops the epoch once everything that it has issued is committed. */
+    private void endEpoch(EpochOwner current, Phase nextPhase, Consumer<EpochTransition.StoppedEpoch> onStopped) {
         phase = nextPhase;
         List<Command<?>> unapplied = current.stopAccepting();
         unapplied.forEach(this::dispatchCommand);
-        continueAfter(current.drainLog(refusal), _ -> {
+        continueAfter(current.stopWriting(refusal), stopped -> {
             closeOwner();
-            continueAfter(nextScope.sealPreviousEpoch(lastPosition), _ -> onSealed.run());
+            onStopped.accept(stopped);
         });
+    }
+
+    /** If the record is unreadable, nobody knows whose it is, so only an ordinary takeover may follow. */
+    private void onGrantFailed(Throwable cause) {
+        if (!(cause instanceof CorruptObjectException)) {
+            terminateAfterFailure(cause);
+        } else if (phase == Phase.RENEWING) {
+            claimEpoch(lastPosition);
+        } else {
+            finishHandoff();
+        }
     }
 
     private void onHandoffRefused(ContainerException failure) {
@@ -346,7 +433,7 @@ final class ContainerLifecycle {
             refusal = new ContainerException(ErrorCode.NOT_OWNER, refusal.getMessage() + ": " + cause);
         }
         try {
-            nextScope.cancel();
+            transition.getScope().cancel();
             closeOwner();
             dispatchQueued();
         } finally {
@@ -361,6 +448,7 @@ final class ContainerLifecycle {
     }
 
     private void closeOwner() {
+        placementCheck.cancel();
         if (ownerScope != null) {
             ownerScope.cancel();
             ownerScope = null;

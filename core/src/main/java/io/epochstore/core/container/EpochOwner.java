@@ -5,7 +5,10 @@ import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.log.EpochLog;
+import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.read.query.SegmentQueries;
 import io.epochstore.core.read.range.SegmentReaders;
 import io.epochstore.core.read.tail.TailRegistry;
@@ -29,6 +32,7 @@ import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Futures;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,6 +44,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
 
     private final EpochContext context;
     private final EpochScope scope;
+    private final UUID attemptId;
     private final AppendMemory appendMemory;
     private final LoadCounters load;
     private final int journalRecordsPerEpoch;
@@ -62,8 +67,10 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
             NodeResources node,
             EpochScope scope,
             EpochContext context,
-            RecoveredState recovered,
+            EpochTransition.Claim claim,
             InstanceResources instance) {
+        RecoveredState recovered = claim.state();
+        attemptId = claim.attemptId();
         MemoryAccount account = instance.account();
         ContainerConfig config = node.config();
         this.context = context;
@@ -171,10 +178,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     /** Returns the first journal and log slots that are not known to be committed. Thread-safe. */
     TakeoverHint getPosition() {
         return new TakeoverHint(
-                context.epoch(),
-                versions.getCurrent().journal().offset() + 1,
-                log.getCommittedOffset(),
-                scope.getAttemptId());
+                context.epoch(), context.journal().getState().offset() + 1, log.getCommittedOffset(), attemptId);
     }
 
     /** Thread-safe. */
@@ -233,9 +237,24 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         return commands.takeUnapplied();
     }
 
-    /** See {@link CommandProcessor#drain}. */
-    CompletableFuture<Void> drainLog(ContainerException refusal) {
-        return commands.drain(refusal);
+    /** Writes the open chunk, stops the log and the journal for good, and waits until their issued slots have committed. */
+    CompletableFuture<EpochTransition.StoppedEpoch> stopWriting(ContainerException refusal) {
+        CompletableFuture<Void> answered = commands.drain(refusal);
+        EpochLog epochLog = log.getEpochLog();
+        return CompletableFuture.allOf(answered, epochLog.stopWriting())
+                .thenCombineAsync(
+                        context.journal().stopWriting(),
+                        (_, lastVersion) -> {
+                            List<StoredLogHeader> headers = state.getSnapshot().log().stream()
+                                    .map(LiveChunk::toStoredHeader)
+                                    .toList();
+                            return new EpochTransition.StoppedEpoch(new RecoveredState(lastVersion, headers), epochLog);
+                        },
+                        context.executor());
+    }
+
+    EpochPlacement getPlacement() {
+        return context.journal().getState().placement();
     }
 
     /** Fails all commands and subscriptions, and releases the epoch's memory. The caller cancels its tasks. */

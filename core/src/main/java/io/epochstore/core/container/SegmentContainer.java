@@ -6,6 +6,8 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.HandoffGrant;
+import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
@@ -30,6 +32,7 @@ import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Futures;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -139,6 +142,21 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     @Override
     public CompletableFuture<TakeoverHint> handOff() {
         return lifecycle.handOff();
+    }
+
+    @Override
+    public CompletableFuture<HandoffOffer> createOffer(long ownerEpoch) {
+        return lifecycle.createOffer(ownerEpoch);
+    }
+
+    @Override
+    public CompletableFuture<Optional<HandoffGrant>> handOffTo(HandoffOffer offer) {
+        return lifecycle.handOffTo(offer);
+    }
+
+    @Override
+    public CompletableFuture<ContainerStatus> acceptHandoff(HandoffGrant grant) {
+        return lifecycle.acceptHandoff(grant);
     }
 
     @Override

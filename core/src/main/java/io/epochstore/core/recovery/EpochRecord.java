@@ -1,9 +1,12 @@
 package io.epochstore.core.recovery;
 
 import io.epochstore.core.api.EpochClaim;
+import io.epochstore.core.format.journal.EpochEnd;
+import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
@@ -16,6 +19,7 @@ import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.layout.TaggedFields;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.scheduler.RequestClass;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -26,10 +30,10 @@ import java.util.stream.Stream;
  * The permanent object whose creation commits a takeover.
  *
  * @param attemptId lets a contender recognize its own record after a lost response
- * @param previousJournalEnd the slot of the previous epoch's first permanent journal seal; 0 in the first epoch
- * @param previousLogEnd the slot of the previous epoch's permanent log seal; 0 in the first epoch
+ * @param previousJournalEnd the slot after the previous epoch's journal; 0 in the first epoch
+ * @param previousLogEnd the slot after the previous epoch's log; 0 in the first epoch
  * @param snapshot the epoch's first journal version
- * @param journalSealCount the number of permanent seals from {@code previousJournalEnd} on
+ * @param permanentSlots the slots of the previous epoch that are never deleted
  * @param reservedUntilMillis the store's time before which no takeover follows, because a repair is running; or 0
  */
 public record EpochRecord(
@@ -38,27 +42,59 @@ public record EpochRecord(
         long previousJournalEnd,
         long previousLogEnd,
         JournalState snapshot,
-        int journalSealCount,
+        PermanentSlots permanentSlots,
         long reservedUntilMillis) {
     private static final int JOURNAL_SEAL_COUNT_TAG = 1;
     private static final int RESERVED_UNTIL_TAG = 2;
+    private static final int SEALS_TAG = 4;
     private static final int FORMAT_1_JOURNAL_SEAL_COUNT = 1;
 
+    /**
+     * What keeps every paused process from serving the previous epoch.
+     *
+     * @param seals fence its owner; a handoff needs none
+     * @param includesFirstJournalSlot whether that slot, which excludes a second claimant, stays; from format 3 on it does
+     */
+    public record PermanentSlots(List<SystemChunkKey> seals, boolean includesFirstJournalSlot) {}
+
     public EpochRecord(
-            String ownerId, UUID attemptId, long previousJournalEnd, long previousLogEnd, JournalState snapshot) {
+            String ownerId,
+            UUID attemptId,
+            long previousJournalEnd,
+            long previousLogEnd,
+            JournalState snapshot,
+            List<SystemChunkKey> seals) {
         this(
                 ownerId,
                 attemptId,
                 previousJournalEnd,
                 previousLogEnd,
                 snapshot,
-                JournalState.SEAL_COUNT,
+                new PermanentSlots(List.copyOf(seals), /* includesFirstJournalSlot= */ true),
                 /* reservedUntilMillis= */ 0);
+    }
+
+    /** Returns the record that follows {@code lastVersion}, with newly chosen buckets. Blocks. */
+    static EpochRecord buildSuccessor(
+            ContainerStore store,
+            String ownerId,
+            UUID attemptId,
+            JournalState lastVersion,
+            EpochEnd end,
+            long timeMillis) {
+        EpochPlacement placement = lastVersion.placement().chooseNext(store, lastVersion.epoch() + 1);
+        return new EpochRecord(
+                ownerId,
+                attemptId,
+                lastVersion.offset() + 1,
+                end.logEnd(),
+                lastVersion.startNextEpoch(end, placement, timeMillis),
+                end.seals());
     }
 
     EpochRecord withReservation(long untilMillis) {
         return new EpochRecord(
-                ownerId, attemptId, previousJournalEnd, previousLogEnd, snapshot, journalSealCount, untilMillis);
+                ownerId, attemptId, previousJournalEnd, previousLogEnd, snapshot, permanentSlots, untilMillis);
     }
 
     /** Reads and verifies the record of {@code epoch}, or returns empty if it is absent. Blocks. */
@@ -78,18 +114,19 @@ public record EpochRecord(
     }
 
     /**
-     * Returns the previous epoch's journal and log seals, or none for the first epoch. They must never be deleted: a
+     * Returns the previous epoch's journal and log seals, if it has any. They must never be deleted: a
      * paused owner could create the slot again and acknowledge an operation that no successor has.
      */
     public List<SystemChunkKey> getPermanentSeals() {
-        long previousEpoch = snapshot.epoch() - 1;
-        if (previousEpoch < Format.FIRST_EPOCH) {
-            return List.of();
-        }
-        Stream<SystemChunkKey> journalSeals = IntStream.range(0, journalSealCount)
-                .mapToObj(index -> new JournalKey(snapshot.containerId(), previousEpoch, previousJournalEnd + index));
-        return Stream.concat(journalSeals, Stream.of(new LogKey(snapshot.containerId(), previousEpoch, previousLogEnd)))
-                .toList();
+        return permanentSlots.seals();
+    }
+
+    /** Returns whether {@code slot}, which is of the previous epoch, must never be deleted. */
+    public boolean isPermanent(SystemChunkKey slot) {
+        return getPermanentSeals().contains(slot)
+                || (permanentSlots.includesFirstJournalSlot()
+                        && slot instanceof JournalKey
+                        && slot.offset() == JournalState.FIRST_SLOT);
     }
 
     /**
@@ -98,7 +135,8 @@ public record EpochRecord(
      * @throws FencedException if it holds another contender's
      */
     void create(ContainerStore store) {
-        if (store.createObject(getKey(), encode(store.clusterId())) == CreateResult.ALREADY_EXISTS) {
+        if (RequestClass.APPEND.call(() -> store.createObject(getKey(), encode(store.clusterId())))
+                == CreateResult.ALREADY_EXISTS) {
             EpochRecord stored = store.rereadOnFailure(() -> read(store, snapshot.epoch())
                     .orElseThrow(() -> CorruptObjectException.forMissingObject(getKey(), "a create found it present")));
             if (!stored.equals(this)) {
@@ -114,10 +152,12 @@ public record EpochRecord(
                 .writeVarLong(previousJournalEnd)
                 .writeVarLong(previousLogEnd);
         snapshot.writeTo(body);
-        TaggedFields.writeField(body, JOURNAL_SEAL_COUNT_TAG, field -> field.writeVarInt(journalSealCount));
+
         if (reservedUntilMillis != 0) {
             TaggedFields.writeField(body, RESERVED_UNTIL_TAG, field -> field.writeLong(reservedUntilMillis));
         }
+        snapshot.writePlacementField(body);
+        TaggedFields.writeField(body, SEALS_TAG, field -> field.writeList(getPermanentSeals(), ChunkKey::writeTo));
         return Envelope.encode(clusterId, getKey(), body.toByteArray());
     }
 
@@ -128,7 +168,8 @@ public record EpochRecord(
         long journalEnd = body.readVarLong();
         long logEnd = body.readVarLong();
         JournalState snapshot = JournalState.readFrom(body, new JournalKey(key.containerId(), key.epoch(), 0));
-        TaggedFields fields = TaggedFields.readFrom(body, JOURNAL_SEAL_COUNT_TAG, RESERVED_UNTIL_TAG);
+        TaggedFields fields = TaggedFields.readFrom(
+                body, JOURNAL_SEAL_COUNT_TAG, RESERVED_UNTIL_TAG, JournalState.PLACEMENT_TAG, SEALS_TAG);
         int sealCount = fields.readField(JOURNAL_SEAL_COUNT_TAG, BinaryReader::readVarInt)
                 .orElse(FORMAT_1_JOURNAL_SEAL_COUNT);
         body.check(
@@ -136,13 +177,28 @@ public record EpochRecord(
                 "invalid count %s of journal seals from slot %s",
                 sealCount,
                 journalEnd);
+        Optional<List<SystemChunkKey>> seals = fields.readField(
+                SEALS_TAG,
+                field -> field.readList(reader -> ChunkKey.readFrom(reader, key.containerId(), SystemChunkKey.class)));
         return new EpochRecord(
                 ownerId,
                 attemptId,
                 journalEnd,
                 logEnd,
-                snapshot,
-                sealCount,
+                snapshot.applyPlacementField(fields),
+                new PermanentSlots(
+                        seals.orElseGet(() -> listImpliedSeals(key, journalEnd, sealCount, logEnd)), seals.isPresent()),
                 fields.readField(RESERVED_UNTIL_TAG, BinaryReader::readLong).orElse(0L));
+    }
+
+    /** Formats 1 and 2 always seal, and name the seals only by their offsets. */
+    private static List<SystemChunkKey> listImpliedSeals(EpochKey key, long journalEnd, int sealCount, long logEnd) {
+        if (key.epoch() <= Format.FIRST_EPOCH) {
+            return List.of();
+        }
+        Stream<SystemChunkKey> journalSeals = IntStream.range(0, sealCount)
+                .mapToObj(index -> new JournalKey(key.containerId(), key.epoch() - 1, journalEnd + index));
+        return Stream.concat(journalSeals, Stream.of(new LogKey(key.containerId(), key.epoch() - 1, logEnd)))
+                .toList();
     }
 }

@@ -3,15 +3,18 @@ package io.epochstore.core.recovery;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.EpochEnd;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
-import io.epochstore.core.format.journal.SealPosition;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.StoredLogHeader;
+import io.epochstore.core.recovery.SlotSealer.SealedEnd;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.util.HashMap;
@@ -29,13 +32,14 @@ import java.util.stream.Stream;
  */
 final class EpochRecovery {
     /** The final state of an epoch, and where its journal and log end. */
-    record SealedEpoch(RecoveredState state, SealPosition journalSeal, SealPosition logSeal) {}
+    record SealedEpoch(RecoveredState state, EpochEnd end) {}
 
     private final ContainerStore store;
     private final Scheduler scheduler;
     private final EpochRecord epochRecord;
     private final SlotScanner<JournalRecord> journal;
     private final SlotScanner<StoredLogHeader> log;
+    private final LogSequence logSequence;
     private final LogHeaderLoader headerLoader;
     private final Map<LogKey, SlotRead<StoredLogHeader>> inheritedSlots = new HashMap<>();
     private boolean sealsObserved;
@@ -44,10 +48,12 @@ final class EpochRecovery {
         this.store = store;
         this.scheduler = scheduler;
         this.epochRecord = epochRecord;
-        long epoch = epochRecord.snapshot().epoch();
-        journal = new SlotScanner<>(new SlotSequence.Journal(store, scheduler, epoch), JournalState.FIRST_SLOT);
+
+        journal = new SlotScanner<>(
+                new SlotSequence.Journal(store, scheduler, epochRecord.snapshot()), JournalState.FIRST_SLOT);
         headerLoader = new LogHeaderLoader(store, scheduler, account);
-        log = new SlotScanner<>(new SlotSequence.Log(headerLoader, epoch), 0);
+        logSequence = new LogSequence(headerLoader, epochRecord.snapshot());
+        log = new SlotScanner<>(logSequence, 0);
     }
 
     long getEpoch() {
@@ -75,9 +81,17 @@ final class EpochRecovery {
      */
     Optional<RecoveredState> tryReadCommitted(TakeoverHint hint) {
         scanLog(scanJournal(hint), hint);
+        // Without seals, a slot is part of the log only if no contender can end the log below it.
+        long endOffset = logSequence
+                .findFirstUnstored(logSequence.selectMinoritySlots(
+                        log.getReadContents().headMap(log.findFirstUnwritten()).values(), log.getCommittedOffset()))
+                .map(LogKey::offset)
+                .orElse(Long.MAX_VALUE);
         // Any chunk that was collected during the log scan is below the log start of a version read after it.
         JournalState state = scanJournal(hint);
-        return log.advanceStart(state.logStart()) ? Optional.empty() : Optional.of(buildState(state));
+        return log.advanceStart(state.logStart()) || endOffset < state.logStart()
+                ? Optional.empty()
+                : Optional.of(buildState(state, endOffset));
     }
 
     /**
@@ -111,8 +125,8 @@ final class EpochRecovery {
         }
         // If this attempt fails, the next one must read again.
         sealsObserved = false;
-        var sealer = new SlotSealer(store, scheduler);
-        SealPosition journalSeal;
+        var sealer = new SlotSealer(scheduler);
+        SealedEnd journalSeal;
         try {
             journalSeal = sealer.seal(journal);
         } finally {
@@ -125,8 +139,55 @@ final class EpochRecovery {
         if (log.advanceStart(state.logStart())) {
             scanLog(state, hint);
         }
-        SealPosition logSeal = sealer.seal(log);
-        return new SealedEpoch(buildState(state), journalSeal, logSeal);
+        SealedEnd logSeal = sealer.seal(log);
+        RecoveredState recovered = buildState(state, logSeal.offset());
+        List<LogHeader> minoritySlots =
+                logSequence.selectMinoritySlots(log.getCommittedContents().values(), log.getCommittedOffset());
+        List<LogKey> extraCopies;
+        try {
+            extraCopies = logSequence.copyToChunkBucket(minoritySlots);
+        } catch (CorruptObjectException unreadable) {
+            // If the only copy has become unreachable, the other two buckets must decide its slot again.
+            minoritySlots.forEach(header -> log.forgetContent(header.key().offset()));
+            throw unreadable;
+        }
+        List<SystemChunkKey> seals = Stream.concat(journalSeal.seals().stream(), logSeal.seals().stream())
+                .toList();
+        return new SealedEpoch(
+                recovered,
+                new EpochEnd(logSeal.offset(), journalSeal.limitOffset(), logSeal.limitOffset(), seals, extraCopies));
+    }
+
+    /** Returns the first slot of this epoch's log whose header has not been read. */
+    long findFirstUnreadLogOffset() {
+        return log.findFirstUnwritten();
+    }
+
+    /** Returns every log header that has been read. */
+    List<StoredLogHeader> listReadHeaders() {
+        return Stream.concat(
+                        inheritedSlots.keySet().stream()
+                                .filter(this::hasInheritedHeader)
+                                .map(this::requireInheritedHeader),
+                        log.getReadContents().values().stream())
+                .toList();
+    }
+
+    /** Returns the state with which the epoch begins. Reads only the inherited headers that {@code knownHeaders} lacks. */
+    RecoveredState loadFirstState(Iterable<StoredLogHeader> knownHeaders) {
+        JournalState state = epochRecord.snapshot();
+        for (StoredLogHeader stored : knownHeaders) {
+            if (state.isLiveLog(stored.header().key())) {
+                inheritedSlots.put(
+                        state.listLogCopies(stored.header().key()).getFirst(),
+                        new SlotRead.Verified<>(new Slot.Written<>(stored, 0)));
+            }
+        }
+        readInheritedLog(state);
+        return state.inheritedLog().isEmpty()
+                ? new RecoveredState(
+                        state, List.of(), new LogKey(store.containerId(), getEpoch() - 1, epochRecord.previousLogEnd()))
+                : buildState(state, 0);
     }
 
     /** Fails for a bucket that is behind before any seal takes a slot that a complete copy would fill. */
@@ -154,7 +215,8 @@ final class EpochRecovery {
         JournalState state = epochRecord.snapshot();
         for (Map.Entry<Long, JournalRecord> slot :
                 journal.getCommittedContents().entrySet()) {
-            var key = new JournalKey(store.containerId(), getEpoch(), slot.getKey());
+            JournalKey key = state.getJournalKey(slot.getKey());
+            verifyClaimant(key, slot.getValue());
             try {
                 state = switch (slot.getValue()) {
                     case JournalRecord.Snapshot snapshot -> snapshot.state();
@@ -168,6 +230,22 @@ final class EpochRecovery {
         return state;
     }
 
+    /** A record that a second claimant created after a loss may name buckets in which seals would fence nobody. */
+    private void verifyClaimant(JournalKey key, JournalRecord content) {
+        boolean otherClaimant = switch (content) {
+            case JournalRecord.Snapshot snapshot ->
+                !snapshot.state().placement().equals(epochRecord.snapshot().placement());
+            case JournalRecord.Delta delta ->
+                delta.findClaim()
+                        .filter(claim -> !claim.attemptId().equals(epochRecord.attemptId()))
+                        .isPresent();
+        };
+        if (otherClaimant) {
+            throw new CorruptObjectException(
+                    epochRecord.getKey(), "it replaces a lost record, whose claimant wrote " + key);
+        }
+    }
+
     private void scanLog(JournalState state, TakeoverHint hint) {
         log.advanceStart(state.logStart());
         runBoth(() -> log.scan(restrictHint(hint).logOffset()), () -> readInheritedLog(state));
@@ -178,7 +256,12 @@ final class EpochRecovery {
         List<LogKey> keys = streamInheritedKeys(state)
                 .filter(key -> !hasInheritedHeader(key))
                 .toList();
-        List<SlotRead<StoredLogHeader>> reads = headerLoader.readSlots(keys);
+        List<SlotRead<StoredLogHeader>> reads = headerLoader.readSlots(
+                keys,
+                key -> headerLoader
+                        .getQuorum()
+                        .readCommittedSlot(state.listLogCopies(key))
+                        .slot());
         for (int index = 0; index < keys.size(); index++) {
             inheritedSlots.put(keys.get(index), reads.get(index));
         }
@@ -198,11 +281,15 @@ final class EpochRecovery {
                 .contains(false);
     }
 
-    private RecoveredState buildState(JournalState state) {
+    private RecoveredState buildState(JournalState state, long endOffset) {
         Stream<StoredLogHeader> inherited = streamInheritedKeys(state).map(this::requireInheritedHeader);
         return new RecoveredState(
                 state,
-                Stream.concat(inherited, log.getCommittedContents().values().stream())
+                Stream.concat(
+                                inherited,
+                                log.getCommittedContents().values().stream()
+                                        .takeWhile(
+                                                stored -> stored.header().key().offset() < endOffset))
                         .toList());
     }
 

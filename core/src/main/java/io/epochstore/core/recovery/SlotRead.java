@@ -16,6 +16,9 @@ sealed interface SlotRead<T> {
         try {
             return new Verified<>(store.rereadOnFailure(read));
         } catch (CorruptObjectException cause) {
+            if (cause.isMissing()) {
+                throw cause;
+            }
             return new Damaged<>(cause);
         }
     }

@@ -155,6 +155,16 @@ final class SlotScanner<T> {
         return Collections.unmodifiableSortedMap(contents.subMap(getReplayStart(getTailOffset()), getEndOffset()));
     }
 
+    /** Returns an offset below which every slot is known to have been committed. */
+    long getCommittedOffset() {
+        return Math.max(provenOffset, reportedOffset);
+    }
+
+    /** Returns all owner content that has been read, including any above the end. */
+    SortedMap<Long, T> getReadContents() {
+        return Collections.unmodifiableSortedMap(contents);
+    }
+
     /** Returns the slot after the highest known owner content. Unlike the end offset, it may lie above a hole. */
     long getTailOffset() {
         return contents.isEmpty() ? startOffset : contents.lastKey() + 1;
@@ -163,6 +173,10 @@ final class SlotScanner<T> {
     /** Returns the highest known seal; there must be one. */
     long getHighestSealOffset() {
         return seals.last();
+    }
+
+    void forgetContent(long offset) {
+        contents.remove(offset);
     }
 
     boolean isSealed(long offset) {
@@ -201,7 +215,7 @@ final class SlotScanner<T> {
         }
     }
 
-    private long findFirstUnwritten() {
+    long findFirstUnwritten() {
         long offset = getReplayStart(getTailOffset());
         while (contents.containsKey(offset)) {
             offset++;
@@ -233,6 +247,6 @@ final class SlotScanner<T> {
                 .filter(offset -> !isOccupied(offset))
                 .boxed()
                 .toList();
-        recordSlots(offsets, sequence.readSlots(offsets));
+        recordSlots(offsets, sequence.readSlots(offsets, getCommittedOffset()));
     }
 }

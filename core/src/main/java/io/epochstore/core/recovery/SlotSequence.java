@@ -3,31 +3,38 @@ package io.epochstore.core.recovery;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
-import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.SlotWriter;
 import io.epochstore.core.format.layout.SystemChunkKey;
-import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.util.List;
 import java.util.stream.LongStream;
 
 /** What differs between an epoch's journal and its log, for the code that scans and seals both. */
-sealed interface SlotSequence<T> {
+interface SlotSequence<T> {
     SystemChunkKey getKey(long offset);
 
-    /** Reads and verifies slots in one round. Blocks. */
-    List<SlotRead<T>> readSlots(List<Long> offsets);
+    /** Reads and verifies slots in one round, given that those below {@code committedOffset} were committed. Blocks. */
+    List<SlotRead<T>> readSlots(List<Long> offsets, long committedOffset);
+
+    /**
+     * Seals one slot unless it is occupied. Blocks. The result is never absent.
+     *
+     * @param followsContent whether every needed slot below has been read
+     */
+    SlotRead<T> sealSlot(long offset, boolean followsContent);
+
+    /** Returns the objects that were seen to seal {@code offset}. */
+    List<? extends SystemChunkKey> listSeals(long offset);
 
     /** Returns how many slots, from the lowest uncommitted one, the owner may be writing. */
     int getWindow();
 
     /** Returns how many consecutive seals end the sequence. */
     int getSealCount();
-
-    /** Returns whether the loss of the last committed slot loses acknowledged operations. */
-    boolean needsLastSlot();
 
     /** Returns how many consecutive slots above a free slot are read before it is taken for the end. */
     int getProbeDistance();
@@ -42,14 +49,15 @@ sealed interface SlotSequence<T> {
     long getReplayStart(long highestWritten);
 
     /** A journal: serial, and replayed from its last snapshot. */
-    record Journal(ContainerStore store, Scheduler scheduler, long epoch) implements SlotSequence<JournalRecord> {
+    record Journal(ContainerStore store, Scheduler scheduler, JournalState firstVersion)
+            implements SlotSequence<JournalRecord> {
         @Override
         public JournalKey getKey(long offset) {
-            return new JournalKey(store.containerId(), epoch, offset);
+            return firstVersion.getJournalKey(offset);
         }
 
         @Override
-        public List<SlotRead<JournalRecord>> readSlots(List<Long> offsets) {
+        public List<SlotRead<JournalRecord>> readSlots(List<Long> offsets, long committedOffset) {
             return Parallel.map(
                     scheduler,
                     "slot-read",
@@ -69,8 +77,21 @@ sealed interface SlotSequence<T> {
         }
 
         @Override
-        public boolean needsLastSlot() {
-            return false;
+        public SlotRead<JournalRecord> sealSlot(long offset, boolean followsContent) {
+            JournalKey key = getKey(offset);
+            // Nothing depends on the last record, so the seal does not state that it exists.
+            return SlotRead.readFrom(
+                    store,
+                    () -> SlotWriter.sealSlot(
+                            store,
+                            key,
+                            Envelope.encodeSeal(store.clusterId(), key),
+                            () -> JournalRecord.readSlot(store, key)));
+        }
+
+        @Override
+        public List<JournalKey> listSeals(long offset) {
+            return List.of(getKey(offset));
         }
 
         @Override
@@ -92,54 +113,6 @@ sealed interface SlotSequence<T> {
         @Override
         public long getReplayStart(long highestWritten) {
             return highestWritten - highestWritten % Format.SNAPSHOT_INTERVAL;
-        }
-    }
-
-    /** A log: pipelined, and replayed from the log start that the journal gives. */
-    record Log(LogHeaderLoader loader, long epoch) implements SlotSequence<StoredLogHeader> {
-        @Override
-        public LogKey getKey(long offset) {
-            return new LogKey(loader.store().containerId(), epoch, offset);
-        }
-
-        @Override
-        public List<SlotRead<StoredLogHeader>> readSlots(List<Long> offsets) {
-            return loader.readSlots(offsets.stream().map(this::getKey).toList());
-        }
-
-        @Override
-        public int getWindow() {
-            return Format.LOG_WINDOW;
-        }
-
-        @Override
-        public int getSealCount() {
-            return 1;
-        }
-
-        @Override
-        public boolean needsLastSlot() {
-            return true;
-        }
-
-        @Override
-        public int getProbeDistance() {
-            return Format.LOG_WINDOW / 2;
-        }
-
-        @Override
-        public int getMaxLength() {
-            return Format.MAX_LIVE_LOG_CHUNKS;
-        }
-
-        @Override
-        public LongStream chooseDistantProbes(long origin, long limit) {
-            return Probes.chooseBetween(origin, limit + Format.LOG_WINDOW, Format.LOG_WINDOW);
-        }
-
-        @Override
-        public long getReplayStart(long highestWritten) {
-            return 0;
         }
     }
 }

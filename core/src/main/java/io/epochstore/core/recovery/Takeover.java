@@ -2,30 +2,34 @@ package io.epochstore.core.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import io.epochstore.core.api.HandoffGrant;
+import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BucketBehindException;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
-import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.IncompatibleStoreException;
-import io.epochstore.core.format.layout.JournalKey;
-import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.format.log.LogQuorum;
+import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.recovery.EpochRecovery.SealedEpoch;
 import io.epochstore.runtime.Environment;
-import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +57,7 @@ public final class Takeover {
     private final TakeoverBudget.Account account;
     private final EpochSearch epochs;
     private @Nullable EpochRecovery prefetched;
+    private @Nullable UUID offeredAttemptId;
     private @Nullable UUID confirmedAttemptId;
     private Duration sealDuration = Duration.ZERO;
     private Duration claimDuration = Duration.ZERO;
@@ -71,26 +76,39 @@ public final class Takeover {
         this.epochs = new EpochSearch(store, scheduler);
     }
 
+    /** Returns an offer that states what {@link #prefetch} has read. Its attempt id replaces that of any earlier offer. */
+    public HandoffOffer createOffer(String ownerId) {
+        offeredAttemptId = generateAttemptId();
+        return prefetched == null
+                ? new HandoffOffer(ownerId, offeredAttemptId, 0, 0)
+                : new HandoffOffer(
+                        ownerId, offeredAttemptId, prefetched.getEpoch(), prefetched.findFirstUnreadLogOffset());
+    }
+
     /**
-     * Seals an owner's own epoch in one round, which saves its successor two. Safe at any time: a slot that turns out to
-     * be occupied only makes the successor seal a later one.
-     *
-     * @param position the owner's epoch and its lowest uncommitted journal and log slots
+     * Takes the epoch that its predecessor's owner has created, usually without a request. If {@code grant} answers no open
+     * offer of this takeover, another instance may serve that epoch, so this is like {@link #claim}.
      */
-    public static void sealOwnEpoch(ContainerStore store, Scheduler scheduler, TakeoverHint position) {
-        var journalEnd = new JournalKey(store.containerId(), position.epoch(), position.journalOffset());
-        var logEnd = new LogKey(store.containerId(), position.epoch(), position.logOffset());
-        SystemChunkKey secondJournalSeal = journalEnd.withOffset(journalEnd.offset() + 1);
-        List<Map.Entry<SystemChunkKey, byte[]>> seals = List.of(
-                Map.entry(journalEnd, Envelope.encodeEndSeal(store.clusterId(), journalEnd)),
-                Map.entry(secondJournalSeal, Envelope.encodeSeal(store.clusterId(), secondJournalSeal)),
-                Map.entry(logEnd, Envelope.encodeEndSeal(store.clusterId(), logEnd)));
-        Parallel.forEach(
-                scheduler,
-                "self-seal",
-                seals.size(),
-                seals,
-                seal -> store.createObject(seal.getKey(), seal.getValue()));
+    public RecoveredState acceptGrant(String ownerId, HandoffGrant grant) {
+        UUID attemptId = offeredAttemptId;
+        offeredAttemptId = null;
+        if (attemptId == null || !attemptId.equals(grant.position().attemptId())) {
+            return claim(ownerId, grant.position());
+        }
+        return account.runAdmitted(scheduler, () -> {
+            Handoff.GrantContent content = Handoff.decodeGrant(store, grant);
+            content.headers()
+                    .forEach(stored -> account.retainHeader(
+                            stored.header().key(), stored.header().estimateHeapBytes()));
+            List<StoredLogHeader> readHeaders = prefetched == null ? List.of() : prefetched.listReadHeaders();
+            prefetched = null;
+            var recovery = new EpochRecovery(store, scheduler, account, content.epochRecord());
+            RecoveredState state = runUnlessSuperseded(
+                    recovery, () -> recovery.loadFirstState(Iterables.concat(content.headers(), readHeaders)));
+            account.releaseHeadersExcept(state.journal()::isLiveLog);
+            confirmedAttemptId = content.epochRecord().attemptId();
+            return state;
+        });
     }
 
     /**
@@ -114,13 +132,18 @@ public final class Takeover {
     }
 
     /**
-     * Claims the epoch of {@code snapshot}, which a repair has built. The caller has already occupied the {@link
-     * JournalState#SEAL_COUNT} journal slots from {@code previousJournalEnd} and the log slot {@code previousLogEnd}.
+     * Claims the epoch of {@code snapshot}, which a repair has built. The caller has already occupied {@code seals}.
      *
      * @throws FencedException if another contender claimed that epoch
      */
-    public void claimRebuilt(String ownerId, long previousJournalEnd, long previousLogEnd, JournalState snapshot) {
-        createRecord(new EpochRecord(ownerId, generateAttemptId(), previousJournalEnd, previousLogEnd, snapshot));
+    public void claimRebuilt(
+            String ownerId,
+            long previousJournalEnd,
+            long previousLogEnd,
+            JournalState snapshot,
+            List<SystemChunkKey> seals) {
+        createRecord(
+                new EpochRecord(ownerId, generateAttemptId(), previousJournalEnd, previousLogEnd, snapshot, seals));
     }
 
     /** Returns null if the container has never had an owner. */
@@ -201,10 +224,15 @@ public final class Takeover {
                         .filter(header -> header.key().epoch() == journal.epoch())
                         .count();
         return epochs.probeKeys(List.of(
-                        new EpochKey(store.containerId(), journal.epoch() + 1),
-                        new JournalKey(store.containerId(), journal.epoch(), journal.offset() + 1),
-                        new LogKey(store.containerId(), journal.epoch(), logEnd)))
-                .contains(true);
+                                new EpochKey(store.containerId(), journal.epoch() + 1),
+                                journal.getJournalKey(journal.offset() + 1)))
+                        .contains(true)
+                || !(SlotRead.readFrom(
+                                store,
+                                () -> new LogQuorum(store, scheduler)
+                                        .readSlot(journal.listLogCopies(logEnd))
+                                        .slot())
+                        instanceof SlotRead.Verified<StoredLogHeader>(Slot.Absent<StoredLogHeader> _));
     }
 
     private Optional<RecoveredState> readCommitted(TakeoverHint hint) {
@@ -273,20 +301,22 @@ public final class Takeover {
                     "a repair reserves the container until " + Instant.ofEpochMilli(latest.reservedUntilMillis()));
         }
         long startNanos = environment.clock().nanoTime();
-        SealedEpoch sealedEpoch = store.rereadOnFailure(() -> sealUnlessSuperseded(recovery, hint));
+        SealedEpoch sealedEpoch = runUnlessSuperseded(recovery, () -> recovery.seal(hint));
         sealDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
         return sealedEpoch;
     }
 
-    private SealedEpoch sealUnlessSuperseded(EpochRecovery recovery, TakeoverHint hint) {
-        try {
-            return recovery.seal(hint);
-        } catch (CorruptObjectException exception) {
-            throwUnlessSuperseded(recovery, exception);
-            throw new FencedException(
-                    new EpochKey(store.containerId(), recovery.getEpoch() + 1),
-                    "another contender claimed the epoch and collected " + exception.getKey());
-        }
+    private <T> T runUnlessSuperseded(EpochRecovery recovery, Supplier<T> step) {
+        return store.rereadOnFailure(() -> {
+            try {
+                return step.get();
+            } catch (CorruptObjectException exception) {
+                throwUnlessSuperseded(recovery, exception);
+                throw new FencedException(
+                        new EpochKey(store.containerId(), recovery.getEpoch() + 1),
+                        "another contender claimed the epoch and collected " + exception.getKey());
+            }
+        });
     }
 
     private Optional<RecoveredState> tryReadCommitted(EpochRecovery recovery, TakeoverHint hint) {
@@ -311,19 +341,16 @@ public final class Takeover {
         long timeMillis = store.getTimeMillis(environment.clock());
         long reservedUntilMillis = reservation.isZero() ? 0 : timeMillis + reservation.toMillis();
         if (previous == null) {
-            JournalState snapshot = JournalState.createInitial(store.containerId());
-            createRecord(
-                    new EpochRecord(ownerId, generateAttemptId(), 0, 0, snapshot).withReservation(reservedUntilMillis));
+            JournalState snapshot = JournalState.createInitial(store.containerId())
+                    .withPlacement(EpochPlacement.HASHED.chooseNext(store, Format.FIRST_EPOCH));
+            createRecord(new EpochRecord(ownerId, generateAttemptId(), 0, 0, snapshot, List.of())
+                    .withReservation(reservedUntilMillis));
             return new RecoveredState(snapshot, List.of());
         }
         RecoveredState state = previous.state();
-        JournalState snapshot = state.journal().startNextEpoch(previous.journalSeal(), previous.logSeal(), timeMillis);
-        var epochRecord = new EpochRecord(
-                ownerId,
-                generateAttemptId(),
-                previous.journalSeal().offset(),
-                previous.logSeal().offset(),
-                snapshot);
+        EpochRecord epochRecord = EpochRecord.buildSuccessor(
+                store, ownerId, generateAttemptId(), state.journal(), previous.end(), timeMillis);
+        JournalState snapshot = epochRecord.snapshot();
         createRecord(epochRecord.withReservation(reservedUntilMillis));
         account.releaseHeadersExcept(snapshot::isLiveLog);
         return new RecoveredState(snapshot, state.liveLog(), state.logStart());

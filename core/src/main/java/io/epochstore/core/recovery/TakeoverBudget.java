@@ -3,6 +3,7 @@ package io.epochstore.core.recovery;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.api.TakeoverUsage;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.runtime.Scheduler;
 import java.util.ArrayDeque;
@@ -164,7 +165,7 @@ public final class TakeoverBudget {
         /** Charges a header without waiting, in exchange for the grant under which it was read. */
         void retainHeader(LogKey key, long bytes) {
             update(() -> {
-                if (headerBytes.putIfAbsent(key, bytes) == null) {
+                if (headerBytes.putIfAbsent(key.inBucket(ChunkKey.HASHED), bytes) == null) {
                     addCharge(bytes);
                 }
             });

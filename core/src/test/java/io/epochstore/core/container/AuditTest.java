@@ -64,11 +64,11 @@ class AuditTest {
             Container second = cluster.openContainer("b");
             cluster.await(second.collectNow());
             List<String> seals = findSlots(cluster, 1);
-            assertThat(seals).hasSize(3);
+            assertThat(seals).hasSize(4).contains("c3/E1/journal/O1");
             List<String> orphans = List.of(
                     "c3/E1/log/O0",
                     "c3/E1/log/O900",
-                    "c3/E1/journal/O1",
+                    "c3/E1/journal/O2",
                     "c3/E1/pack/O900",
                     "c3/E1/table/O900",
                     "c3/E1/segment/" + writer.segmentId() + "/O0-900",

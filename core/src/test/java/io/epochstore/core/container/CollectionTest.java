@@ -200,7 +200,7 @@ class CollectionTest {
             injectDeleteFault(cluster, new StoreFault.None());
             cluster.await(container.collectNow());
             assertThat(cluster.findKeys("/log/")).as("permanent log seals").hasSize(takeoverCount);
-            assertThat(cluster.findKeys("/E1/journal/")).hasSize(2);
+            assertThat(cluster.findKeys("/E1/journal/")).hasSize(3).contains("c3/E1/journal/O1");
             assertThat(cluster.readAll(container, writer)).isEqualTo("x".repeat(takeoverCount));
         });
     }

@@ -56,6 +56,7 @@ class ReadConfirmationTest {
             Container zombie = cluster.openContainer("a");
             Writer writer = cluster.createSegment(zombie, "truck");
             cluster.sleepMillis(2000);
+
             var responses = new CompletableFuture<Void>();
             var probes = new CompletableFuture<Void>();
             cluster.store.setFaultInjector(request -> {
@@ -63,7 +64,10 @@ class ReadConfirmationTest {
                     return new StoreFault.Hold(probes);
                 }
                 if (!request.clientName().equals("a")) {
-                    return new StoreFault.None();
+                    // A hedged PUT is verified by a read, which must still find the slot.
+                    return request.operation() == StoreRequest.Operation.DELETE
+                            ? TestCluster.TRANSIENT_FAILURE
+                            : new StoreFault.None();
                 }
                 return request.key().contains("/log/")
                         ? new StoreFault.HoldResponse(responses)

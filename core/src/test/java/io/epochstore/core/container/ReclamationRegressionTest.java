@@ -94,7 +94,7 @@ class ReclamationRegressionTest {
     }
 
     @Test
-    void eachTakeoverLeavesOnlyFourObjects() {
+    void eachTakeoverLeavesOnlyFiveObjects() {
         int takeoverCount = 200;
         runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
             Container container = cluster.openContainer("a");
@@ -111,7 +111,7 @@ class ReclamationRegressionTest {
             assertThat(cluster.findKeys("/log/")).hasSize(takeoverCount);
             assertThat(cluster.findKeys("/journal/"))
                     .filteredOn(key -> !key.startsWith("c3/E" + (takeoverCount + 1)))
-                    .hasSize(2 * takeoverCount);
+                    .hasSize(3 * takeoverCount);
             assertThat(cluster.findKeys("/pack/")).hasSize(1);
             assertThat(cluster.findKeys("/table/")).hasSizeLessThan(10);
         });

@@ -27,7 +27,7 @@ class SoakTest {
             new RetentionPolicy(Duration.ofMinutes(35).toMillis(), 0);
     private static final ContainerConfig CONFIG = TestConfigs.withChunkSizes(64_000, 8_000);
 
-    /** The stored objects at the end of an epoch, without the permanent seals. */
+    /** The stored objects at the end of an epoch, without the permanent slots. */
     private record Sample(
             int packCount, int tableCount, int journalCount, int logCount, int chunkCount, long garbageAgeMillis) {}
 
@@ -99,7 +99,7 @@ class SoakTest {
         return new Sample(
                 cluster.findKeys("/pack/").size(),
                 cluster.findKeys("/table/").size(),
-                cluster.findKeys("/journal/").size() - 2 * fencedEpochCount,
+                cluster.findKeys("/journal/").size() - 3 * fencedEpochCount,
                 cluster.findKeys("/log/").size() - fencedEpochCount,
                 cluster.findKeys("/segment/").size(),
                 container.getStatus().backlog().gc().oldestGarbageAgeMillis());

@@ -14,6 +14,7 @@ import io.epochstore.core.api.Termination;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalWriter;
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -27,11 +28,13 @@ import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.core.recovery.Takeover;
+import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
 import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
@@ -56,6 +59,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A simulated store and nodes for one container, with blocking helpers. Fails a scenario that leaks memory. */
@@ -74,6 +78,7 @@ final class TestCluster {
     private final Map<String, ContainerRuntime> nodes = new LinkedHashMap<>();
     private final List<Container> containers = new ArrayList<>();
     private final SkewedClock nodeClock;
+    private Function<ObjectStore, BucketDirectory> openDirectory = BucketDirectory::ofSingleBucket;
 
     private TestCluster(Simulation simulation, Environment environment, ContainerConfig config) {
         this.simulation = simulation;
@@ -122,6 +127,11 @@ final class TestCluster {
         }
     }
 
+    /** Gives later nodes several buckets. The log buckets follow the format buckets. */
+    void useBuckets(int formatBucketCount, int logBucketCount) {
+        openDirectory = new SimulatedBuckets(simulation, formatBucketCount, logBucketCount)::openDirectory;
+    }
+
     /** Writes a first epoch whose tables hold {@code segment} and {@code extents}, but none of their chunks. */
     void preloadSegment(SegmentRow segment, Iterable<ExtentRow> extents) {
         var objects = new ContainerStore(store.getBackingStore(), CLUSTER.clusterId(), CONTAINER_ID);
@@ -166,7 +176,7 @@ final class TestCluster {
                         nodeId,
                         _ -> new ContainerRuntime(
                                 nodeEnvironment,
-                                store.connect(nodeId, nodeEnvironment, allocator),
+                                openDirectory.apply(store.connect(nodeId, nodeEnvironment, allocator)),
                                 allocator,
                                 CLUSTER,
                                 nodeId,

@@ -42,6 +42,7 @@ import io.epochstore.core.format.metadata.WriterRow;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.format.table.TableStore;
+import io.epochstore.core.recovery.Handoff;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ObjectStore;
@@ -237,7 +238,7 @@ record SampleObjects(long base) {
     /** Writes three epoch records, an owner's seals in epoch 1 and a contender's in epoch 2. */
     private static void writeEpochs(ContainerStore store, Environment environment) {
         new Takeover(store, environment).claim("node-1", TakeoverHint.NONE);
-        Takeover.sealOwnEpoch(store, environment.scheduler(), new TakeoverHint(1, JournalState.FIRST_SLOT, 0));
+        Handoff.sealOwnEpoch(store, environment.scheduler(), JournalState.createInitial(CONTAINER_ID), 0);
         new Takeover(store, environment).claim("node-2", TakeoverHint.NONE);
         new Takeover(store, environment).claim("node-3", TakeoverHint.NONE);
     }

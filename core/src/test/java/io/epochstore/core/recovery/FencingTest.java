@@ -44,7 +44,7 @@ class FencingTest {
             assertThat(zombie.getLogFailure()).hasMessageContaining("c7/E1/log/O3");
             assertThat(fixture.getObjects().keySet())
                     .filteredOn(key -> key.startsWith("c7/E1/"))
-                    .containsExactly("c7/E1/journal/O3", "c7/E1/journal/O4", "c7/E1/log/O3");
+                    .containsExactly("c7/E1/journal/O1", "c7/E1/journal/O3", "c7/E1/journal/O4", "c7/E1/log/O3");
         });
     }
 

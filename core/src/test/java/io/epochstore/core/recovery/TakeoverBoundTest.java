@@ -165,7 +165,8 @@ class TakeoverBoundTest {
         for (long epoch = Format.FIRST_EPOCH; epoch <= count; epoch++) {
             var snapshot = new JournalState(
                     TakeoverFixture.CONTAINER_ID, epoch, 0, List.of(), List.of(), 0, List.of(), List.of());
-            var epochRecord = new EpochRecord("earlier", new UUID(0, epoch), JournalState.FIRST_SLOT, 0, snapshot);
+            var epochRecord =
+                    new EpochRecord("earlier", new UUID(0, epoch), JournalState.FIRST_SLOT, 0, snapshot, List.of());
             fixture.getObjects().put(epochRecord.getKey().format(), epochRecord.encode(TakeoverFixture.CLUSTER_ID));
         }
     }

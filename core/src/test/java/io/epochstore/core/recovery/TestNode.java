@@ -90,6 +90,7 @@ final class TestNode {
             RecoveredState state = takeover.claim(process.getName(), hint);
             fixture.recordClaim(state.journal().epoch(), countOperations(state));
             ownership = new Ownership(state);
+
             return state;
         });
     }
@@ -163,7 +164,8 @@ final class TestNode {
     }
 
     void sealOwnEpoch() {
-        runTask(() -> Takeover.sealOwnEpoch(store, scheduler, getHint()));
+        runTask(() -> Handoff.sealOwnEpoch(
+                store, scheduler, getOwnership().journal.getState(), getHint().logOffset()));
     }
 
     TakeoverHint getHint() {
@@ -223,7 +225,9 @@ final class TestNode {
             epoch = state.journal().epoch();
             recoveredCount = countOperations(state);
             journal = new JournalWriter(store, environment, state.journal());
-            log = new EpochLog(store, new LogKey(store.containerId(), epoch, 0), scheduler, executor, this);
+            // Like an owner of format 2, so that a scenario decides the content of every journal slot.
+            journal.whenClaimConfirmed().complete(null);
+            log = new EpochLog(store, journal, scheduler, executor, this);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.epochstore.core.simulation;
 
+import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import io.epochstore.core.simulation.SimulatedCluster.Node;
@@ -47,15 +48,40 @@ record ContainerMover(Simulation simulation, SimulatedCluster cluster, RandomCho
         var finalHint = new CompletableFuture<TakeoverHint>();
         CompletableFuture<Void> prefetch = startPrefetch(source, target);
         Futures.addListener(
-                choices.drawOneIn(2) ? prefetch : prefetch.thenCompose(_ -> startPrefetch(source, target)),
-                () -> Futures.addCallback(
-                        cluster.trackRequest(
-                                "handoff", source, source.container().handOff()),
-                        finalHint::complete,
-                        _ -> finalHint.complete(hint)));
+                choices.drawOneIn(2) ? prefetch : prefetch.thenCompose(_ -> startPrefetch(source, target)), () -> {
+                    if (choices.drawOneIn(4)) {
+                        Futures.addCallback(
+                                cluster.trackRequest(
+                                        "handoff", source, source.container().handOff()),
+                                finalHint::complete,
+                                _ -> finalHint.complete(hint));
+                    } else {
+                        Futures.addCallback(
+                                target.container()
+                                        .createOffer(hint.epoch())
+                                        .thenCompose(offer -> cluster.trackRequest(
+                                                "handoff",
+                                                source,
+                                                source.container().handOffTo(offer))),
+                                grant -> grant.ifPresentOrElse(
+                                        issued -> deliverGrant(issued, target, finalHint),
+                                        () -> finalHint.complete(hint)),
+                                _ -> finalHint.complete(hint));
+                    }
+                });
         simulation.schedule(choices.drawDuration(1000, 10_000), () -> finalHint.complete(hint));
-        Futures.addListener(
-                finalHint, () -> cluster.openInstance(target, perturbHint(Futures.getCompleted(finalHint)), false));
+        Futures.addCallback(finalHint, position -> cluster.openInstance(target, perturbHint(position), false), _ -> {});
+    }
+
+    /** The grant may be lost, may follow the target's timeout, and may also reach an instance that made another offer. */
+    private void deliverGrant(HandoffGrant grant, Instance target, CompletableFuture<TakeoverHint> fallback) {
+        if (!choices.drawOneIn(8) && fallback.cancel(false)) {
+            cluster.acceptHandoff(target, grant);
+        }
+        if (choices.drawOneIn(8)) {
+            Instance other = assignTarget(target);
+            Futures.addListener(other.container().createOffer(0), () -> cluster.acceptHandoff(other, grant));
+        }
     }
 
     private CompletableFuture<Void> startPrefetch(Instance source, Instance target) {

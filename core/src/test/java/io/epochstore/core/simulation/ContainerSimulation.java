@@ -76,12 +76,14 @@ final class ContainerSimulation {
         scheduler = environment.scheduler();
         choices = new RandomChoices(environment.random());
         store = new SimulatedObjectStore(simulation);
+        SimulatedBuckets buckets = SimulatedBuckets.drawLayout(simulation, new RandomChoices(simulation.newRandom()));
         cluster = new SimulatedCluster(
                 simulation,
                 store,
                 storeDecorator,
                 choices.drawElement(CONTAINER_COUNTS),
-                RandomConfig.drawConfig(choices),
+                buckets,
+                RandomConfig.drawConfig(choices, buckets.getMaxBucketCount()),
                 history);
         monitor = new StoreMonitor(store.getBackingStore(), cluster.getLostObjects(), history);
         run = new RunContext(simulation, scheduler, store, cluster, history, choices);
@@ -142,6 +144,7 @@ final class ContainerSimulation {
             retryOnEachContainer("checkpoint", context -> context.callContainer(Container::checkpointNow));
             takeOverOnNewNode();
             readBackAndDeleteSegments();
+            cluster.getBuckets().restoreBucket();
             awaitCollection();
         }
         stopNodes();
@@ -289,8 +292,7 @@ final class ContainerSimulation {
     }
 
     private boolean hasDamagedContainer() {
-        return cluster.getContainerIds().stream()
-                .map(cluster::getAssignedInstance)
+        return cluster.getLiveInstances().stream()
                 .anyMatch(instance -> instance.container().getStatus().state() == ContainerStatus.State.DAMAGED);
     }
 

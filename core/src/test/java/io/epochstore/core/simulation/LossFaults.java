@@ -33,6 +33,7 @@ final class LossFaults {
         cluster = run.cluster();
         choices = run.choices();
         enabled = choices.drawOneIn(2);
+        cluster.getSecondClaimants().setEnabled(!enabled);
         stepsPerLoss = choices.drawMagnitude(10, 100);
         run.store().addObserver(this::observeRequest);
     }
@@ -64,6 +65,7 @@ final class LossFaults {
     /** From now on, a lost record is restored as soon as a delayed PUT proves its loss. */
     void endFaults() {
         enabled = false;
+        cluster.getSecondClaimants().setEnabled(false);
         cluster.getLostObjects().restoreBlockingObjects();
         run.store().addObserver(request -> {
             if (request.operation() == StoreRequest.Operation.CREATE
@@ -93,8 +95,10 @@ final class LossFaults {
     /** Loses one of the owner's last records or, if it is fenced, one of its seals. */
     private boolean tryLoseJournalSlot(Instance owner, TakeoverHint position, int distance) {
         long offset = Math.max(0, position.journalOffset() + distance);
-        var key = new JournalKey(owner.containerId(), position.epoch(), offset);
-        if (findStoredKeys(key.format()::equals).isEmpty()) {
+        JournalKey key = cluster.findFirstVersion(owner.containerId(), position.epoch())
+                .map(epoch -> epoch.getJournalKey(offset))
+                .orElse(null);
+        if (key == null || findStoredKeys(key.format()::equals).isEmpty()) {
             return false;
         }
         cluster.getLostObjects().loseJournalSlot(key);
@@ -119,11 +123,21 @@ final class LossFaults {
                 ? findStoredKeys(key -> ChunkKey.parse(key)
                         .filter(chunk -> chunk.containerId() == containerId && chunk.epoch() == position.epoch())
                         .isPresent())
-                : findStoredKeys(new LogKey(containerId, position.epoch(), position.logOffset() - 1).format()::equals);
+                : findStoredKeys(key -> ChunkKey.parse(key).orElseThrow() instanceof LogKey copy
+                        && copy.equals(
+                                new LogKey(containerId, position.epoch(), position.logOffset() - 1, copy.bucket())));
         if (keys.isEmpty()) {
             return false;
         }
         run.history().getRarePaths().add(wholeEpoch ? RarePath.LATEST_EPOCH_LOST : RarePath.LAST_LOG_CHUNK_LOST);
+        if (!wholeEpoch) {
+            // An error names a slot by its first copy, which may never have been written.
+            cluster.findFirstVersion(containerId, position.epoch())
+                    .ifPresent(epoch -> run.history()
+                            .addEvent(new History.ObjectLost(epoch.listLogCopies(position.logOffset() - 1)
+                                    .getFirst()
+                                    .format())));
+        }
         cluster.restartNode(owner.node());
         cluster.getLostObjects().loseTail(containerId, position, keys);
         return true;

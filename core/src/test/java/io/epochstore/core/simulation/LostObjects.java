@@ -89,7 +89,9 @@ final class LostObjects {
     }
 
     private boolean isProvenByNextSlot(JournalKey key) {
-        var nextKey = new JournalKey(key.containerId(), key.epoch(), key.offset() + 1);
+        JournalKey nextKey = EpochRecord.read(openStore(store, key), key.epoch())
+                .map(found -> found.snapshot().getJournalKey(key.offset() + 1))
+                .orElse(key);
         return switch (JournalRecord.readSlot(openStore(store, key), nextKey)) {
             case Slot.Absent<JournalRecord> _ -> false;
             case Slot.Sealed<JournalRecord> seal -> seal.committedOffset() > 0;

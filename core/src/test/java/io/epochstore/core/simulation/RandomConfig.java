@@ -19,7 +19,7 @@ final class RandomConfig {
     private RandomConfig() {}
 
     /** Returns limits so small that a short run crosses each of them many times. */
-    static ContainerConfig drawConfig(RandomChoices choices) {
+    static ContainerConfig drawConfig(RandomChoices choices, int bucketCount) {
         int targetChunkBytes = choices.drawMagnitude(500, 200_000);
         return new ContainerConfig(
                 new MemorySettings(
@@ -71,6 +71,6 @@ final class RandomConfig {
                         List.of(choices.drawDuration(200, 2000), Duration.ofSeconds(10), Duration.ofMinutes(1)),
                         choices.drawDuration(500, 4000)),
                 choices.drawMagnitude(24, 400),
-                new SchedulerSettings(choices.drawMagnitude(64, 448), null));
+                new SchedulerSettings(bucketCount * choices.drawMagnitude(16, 448), null));
     }
 }

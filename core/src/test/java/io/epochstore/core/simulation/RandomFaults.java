@@ -1,10 +1,9 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.Format;
-import io.epochstore.core.format.layout.JournalKey;
-import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import io.epochstore.core.simulation.SimulatedCluster.Node;
@@ -64,7 +63,11 @@ final class RandomFaults {
         var mover = new ContainerMover(run);
         var clocks = new ClockFaults(run);
         var losses = new LossFaults(run);
-        run.store().setFaultInjector(request -> readFaults.chooseFault(request).orElseGet(() -> chooseFault(request)));
+        run.store()
+                .setFaultInjector(request -> cluster.getBuckets()
+                        .chooseFault(request)
+                        .or(() -> readFaults.chooseFault(request))
+                        .orElseGet(() -> chooseFault(request)));
         long endMillis = simulation.getTimeMillis() + DURATION.toMillis();
         long[] nextMoveMillis = new long[cluster.getContainerIds().size()];
         while (simulation.getTimeMillis() < endMillis) {
@@ -86,6 +89,7 @@ final class RandomFaults {
                 clocks.stepRandomClock();
             }
             losses.runStep();
+            cluster.getBuckets().runStep();
             outages.removeIf(outage -> outage.endMillis() <= simulation.getTimeMillis());
             if (choices.drawOneIn(stepsPerOutage)) {
                 outages.add(drawOutage());
@@ -93,7 +97,11 @@ final class RandomFaults {
             run.scheduler().sleep(choices.drawDuration(10, 500));
         }
         readFaults.endFaults();
-        run.store().setFaultInjector(request -> readFaults.chooseFault(request).orElseGet(StoreFault.None::new));
+        run.store()
+                .setFaultInjector(request -> cluster.getBuckets()
+                        .chooseFault(request)
+                        .or(() -> readFaults.chooseFault(request))
+                        .orElseGet(StoreFault.None::new));
         clocks.endFaults();
         losses.endFaults();
     }
@@ -118,13 +126,15 @@ final class RandomFaults {
     /** Leaves what a contender leaves if it dies while it seals ahead: a seal above slots that the owner can still write. */
     private void createAbandonedSeal(Instance owner) {
         TakeoverHint position = owner.container().getStatus().hint();
-        if (position.epoch() < Format.FIRST_EPOCH) {
+        JournalState epoch =
+                cluster.findFirstVersion(owner.containerId(), position.epoch()).orElse(null);
+        if (epoch == null) {
             return;
         }
         int distance = choices.random().nextInt(1, Format.SNAPSHOT_INTERVAL);
         SystemChunkKey slot = choices.drawOneIn(3)
-                ? new LogKey(owner.containerId(), position.epoch(), position.logOffset() + distance)
-                : new JournalKey(owner.containerId(), position.epoch(), position.journalOffset() + distance);
+                ? choices.drawElement(epoch.listLogCopies(position.logOffset() + distance))
+                : epoch.getJournalKey(position.journalOffset() + distance);
         SimulatedProcess contender = simulation.startProcess("contender");
         ObjectStore objects = run.store().connect(contender, new TrackingAllocator());
         // The result is ignored: a request that an injected fault fails is one that the contender never sent.

@@ -38,6 +38,7 @@ final class RequestContext {
     private final Instance instance;
     private long startTick;
     private long latestEpoch;
+    private boolean damagedAtStart;
 
     RequestContext(RunContext run, String name, Instance instance) {
         this.name = name;
@@ -58,6 +59,7 @@ final class RequestContext {
     /** Calls the container and blocks for its response. */
     <T> T callContainer(Function<Container, CompletableFuture<T>> operation) {
         startTick = history.advanceTick();
+        damagedAtStart = getContainer().getStatus().state() == ContainerStatus.State.DAMAGED;
         latestEpoch = cluster.getLatestEpoch(instance.containerId());
         try {
             T result = getScheduler().await(operation.apply(getContainer()));
@@ -96,7 +98,7 @@ final class RequestContext {
     void recordIfDamage(ErrorCode code, String message) {
         if (DamageIsContained.reportsDamage(message)) {
             ContainerStatus status = getContainer().getStatus();
-            boolean serving = status.epoch() > 0 && status.state() != ContainerStatus.State.DAMAGED;
+            boolean serving = !damagedAtStart && status.epoch() > 0 && status.state() != ContainerStatus.State.DAMAGED;
             history.addEvent(
                     new DamageReported(name, instance.node().process().getName(), serving, startTick, code, message));
         }

@@ -3,20 +3,25 @@ package io.epochstore.core.simulation;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.simulation.History.Failed;
 import io.epochstore.core.simulation.History.TakeoverCompleted;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Futures;
+import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.Simulation;
@@ -62,6 +67,8 @@ final class SimulatedCluster {
     private final ContainerConfig config;
     private final History history;
     private final LostObjects lostObjects;
+    private final SimulatedBuckets buckets;
+    private final SecondClaimants secondClaimants;
     private final List<Node> nodes = new ArrayList<>();
     private final List<Instance> instances = new ArrayList<>();
     private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
@@ -73,6 +80,7 @@ final class SimulatedCluster {
             SimulatedObjectStore store,
             UnaryOperator<ObjectStore> storeDecorator,
             int containerCount,
+            SimulatedBuckets buckets,
             ContainerConfig config,
             History history) {
         clusterRecord = new ClusterRecord(CLUSTER_ID, containerCount, List.of("bucket"));
@@ -83,6 +91,9 @@ final class SimulatedCluster {
         this.config = config;
         this.history = history;
         lostObjects = new LostObjects(store.getBackingStore(), history);
+        var choices = new RandomChoices(simulation.newRandom());
+        this.buckets = buckets;
+        secondClaimants = new SecondClaimants(store, history, choices);
         IntStream.range(0, NODE_COUNT).forEach(_ -> startNode());
     }
 
@@ -96,6 +107,20 @@ final class SimulatedCluster {
 
     LostObjects getLostObjects() {
         return lostObjects;
+    }
+
+    SimulatedBuckets getBuckets() {
+        return buckets;
+    }
+
+    SecondClaimants getSecondClaimants() {
+        return secondClaimants;
+    }
+
+    /** Returns the version in the record of {@code epoch}, which names its buckets, unless the record is lost. */
+    Optional<JournalState> findFirstVersion(int containerId, long epoch) {
+        return EpochRecord.read(new ContainerStore(store.getBackingStore(), CLUSTER_ID, containerId), epoch)
+                .map(EpochRecord::snapshot);
     }
 
     ContainerConfig getConfig() {
@@ -208,9 +233,25 @@ final class SimulatedCluster {
                         instance.container()
                                 .open(lostObjects
                                         .findEvidence(instance.containerId())
-                                        .orElse(hint))),
+                                        .orElse(
+                                                secondClaimants.isClaimedTwice(instance.containerId(), hint.epoch())
+                                                        ? hint.withoutEvidence()
+                                                        : hint))),
                 status -> recordTakeover(instance, status, faultFree),
                 _ -> {});
+    }
+
+    void acceptHandoff(Instance instance, HandoffGrant grant) {
+        if (secondClaimants.isClaimedTwice(
+                        instance.containerId(), grant.position().epoch())
+                || lostObjects.findEvidence(instance.containerId()).isPresent()) {
+            openInstance(instance, grant.position(), false);
+        } else {
+            Futures.addCallback(
+                    trackRequest("open", instance, instance.container().acceptHandoff(grant)),
+                    status -> recordTakeover(instance, status, false),
+                    _ -> {});
+        }
     }
 
     private void recordTakeover(Instance instance, ContainerStatus status, boolean faultFree) {
@@ -233,12 +274,17 @@ final class SimulatedCluster {
     Node startNode() {
         SimulatedProcess process = simulation.startProcess("node" + processCount++);
         var allocator = new TrackingAllocator();
-        ObjectStore objects = storeDecorator.apply(store.connect(process, allocator));
+        ObjectStore objects = storeDecorator.apply(secondClaimants.decorateStore(store.connect(process, allocator)));
         nodes.add(new Node(
                 process,
                 allocator,
                 new ContainerRuntime(
-                        process.getEnvironment(), objects, allocator, clusterRecord, process.getName(), config)));
+                        process.getEnvironment(),
+                        buckets.openDirectory(objects),
+                        allocator,
+                        clusterRecord,
+                        process.getName(),
+                        config)));
         return nodes.getLast();
     }
 }

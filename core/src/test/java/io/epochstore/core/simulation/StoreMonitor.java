@@ -3,6 +3,7 @@ package io.epochstore.core.simulation;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.journal.LogRange;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.EpochKey;
@@ -36,6 +37,7 @@ final class StoreMonitor {
     private final History history;
     private final Map<Integer, EpochRecord> latestRecords = new HashMap<>();
     private final Set<ChunkKey> permanentKeys = new HashSet<>();
+    private final Set<ChunkKey> grantedEnds = new HashSet<>();
     private final Set<String> storedKeys = new HashSet<>();
     private final Set<String> collectedKeys = new HashSet<>();
 
@@ -49,7 +51,7 @@ final class StoreMonitor {
         switch (request.operation()) {
             case CREATE -> {
                 if (storedKeys.add(request.key())) {
-                    observeCreation(parseKey(request.key()));
+                    observeCreation(parseKey(request.key()), request.clientName());
                 }
             }
             case READ ->
@@ -71,12 +73,13 @@ final class StoreMonitor {
                 .toList();
     }
 
-    private void observeCreation(ChunkKey key) {
+    private void observeCreation(ChunkKey key, String clientName) {
         if (key instanceof EpochKey) {
             permanentKeys.add(key);
-            observeClaim(EpochRecord.read(openStore(key), key.epoch()).orElseThrow());
+            observeClaim(EpochRecord.read(openStore(key), key.epoch()).orElseThrow(), clientName);
             return;
         }
+        checkNotWritten(key);
         boolean seal = isSeal(key);
         history.countIf(
                 collectedKeys.remove(key.format()),
@@ -104,15 +107,31 @@ final class StoreMonitor {
         }
     }
 
-    private void observeClaim(EpochRecord claim) {
+    private void observeClaim(EpochRecord claim, String clientName) {
         JournalState snapshot = claim.snapshot();
         latestRecords.put(snapshot.containerId(), claim);
         if (snapshot.epoch() == Format.FIRST_EPOCH) {
             return;
         }
+        EpochRecord previous = EpochRecord.read(openStore(claim.getKey()), snapshot.epoch() - 1)
+                .orElseThrow();
+        checkJournal(previous.snapshot(), claim.previousJournalEnd());
+        checkLog(previous.snapshot(), claim);
+        // Only the previous owner may claim without seals.
+        boolean granted = claim.getPermanentSeals().isEmpty() && clientName.equals(previous.ownerId());
+        int logSealCount = previous.snapshot().placement().logBuckets().size() == 1 ? 1 : 2;
+        if (!granted
+                && (Set.copyOf(claim.getPermanentSeals()).size() != 2 + logSealCount
+                        || !claim.getPermanentSeals().stream().allMatch(seal -> isAtEnd(seal, claim)))) {
+            history.addEvent(new ClaimedWithoutFence(claim.getKey().format()));
+        }
+        history.countIf(granted, RarePath.EPOCH_GRANTED);
+        history.countIf(!granted && logSealCount > 1, RarePath.LOG_SEALED_BY_MAJORITY);
         for (SystemChunkKey seal : claim.getPermanentSeals()) {
             permanentKeys.add(seal);
-            checkFence(seal);
+            if (!lostObjects.wasSealLost(seal) && !isSeal(seal)) {
+                history.addEvent(new ClaimedWithoutFence(seal.format()));
+            }
             SystemChunkKey next = seal.withOffset(seal.offset() + 1);
             history.countIf(
                     isSeal(next) && !claim.getPermanentSeals().contains(next),
@@ -129,14 +148,51 @@ final class StoreMonitor {
                 RarePath.SEGMENT_INTENT_ABANDONED);
     }
 
-    /** A journal is collected only after the next claim, so it must still be dense below its seal. */
-    private void checkFence(SystemChunkKey seal) {
-        long firstOffset = seal instanceof JournalKey ? JournalState.FIRST_SLOT : seal.offset();
-        LongStream.rangeClosed(firstOffset, seal.offset())
-                .mapToObj(seal::withOffset)
-                .filter(slot -> !lostObjects.wasSealLost(slot))
-                .filter(slot -> slot.equals(seal) ? !isSeal(slot) : !storedKeys.contains(slot.format()))
+    /** A journal is collected only after the next claim, so it must still be dense below its end. */
+    private void checkJournal(JournalState fenced, long endOffset) {
+        permanentKeys.add(fenced.getJournalKey(JournalState.FIRST_SLOT));
+        LongStream.range(JournalState.FIRST_SLOT, endOffset)
+                .mapToObj(fenced::getJournalKey)
+                .filter(slot -> !lostObjects.wasSealLost(slot) && !storedKeys.contains(slot.format()))
                 .forEach(slot -> history.addEvent(new ClaimedWithoutFence(slot.format())));
+    }
+
+    /** Every slot that a claim inherits from three buckets must survive the loss of any one. */
+    private void checkLog(JournalState fenced, EpochRecord claim) {
+        if (claim.getPermanentSeals().isEmpty()) {
+            JournalKey journalEnd = fenced.getJournalKey(claim.previousJournalEnd());
+            grantedEnds.add(journalEnd);
+            checkNotWritten(journalEnd);
+            fenced.listLogCopies(claim.previousLogEnd()).forEach(copy -> {
+                grantedEnds.add(copy);
+                checkNotWritten(copy);
+            });
+        }
+        for (LogRange range : claim.snapshot().inheritedLog()) {
+            if (range.epoch() == fenced.epoch() && range.buckets().size() > 1) {
+                history.countIf(range.buckets().size() > 3, RarePath.LOG_SLOT_COPIED);
+                range.streamKeys(fenced.containerId())
+                        .filter(slot -> slot.listCopies(range.buckets()).stream()
+                                        .filter(copy -> storedKeys.contains(copy.format()) && !isSeal(copy))
+                                        .count()
+                                < 2)
+                        .forEach(slot -> history.addEvent(
+                                new History.Failed("fewer than two copies of " + slot + " are inherited", null)));
+            }
+        }
+    }
+
+    private static boolean isAtEnd(SystemChunkKey seal, EpochRecord claim) {
+        return seal instanceof LogKey
+                ? seal.offset() == claim.previousLogEnd()
+                : seal.offset() == claim.previousJournalEnd() || seal.offset() == claim.previousJournalEnd() + 1;
+    }
+
+    /** No seal stops an owner that has granted the next epoch, so it must have stopped by itself. */
+    private void checkNotWritten(ChunkKey key) {
+        if (grantedEnds.contains(key) && objects.getObjects().containsKey(key.format()) && !isSeal(key)) {
+            history.addEvent(new ClaimedWithoutFence(key.format()));
+        }
     }
 
     private boolean isSeal(ChunkKey key) {

@@ -9,6 +9,7 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.TakeoverReport;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.HandOffResponse;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.server.assignment.ClusterView;
@@ -135,9 +136,9 @@ public final class ContainerHost implements AutoCloseable {
                 .orElse(EpochPosition.getDefaultInstance());
     }
 
-    /** Seals a container, redirects its clients to {@code target}, and returns the position of the seals. */
-    public CompletableFuture<EpochPosition> handOff(int containerId, Member target) {
-        return supervisors.get(containerId).handOff(target);
+    /** Creates a container's next epoch for {@code target}, and redirects its clients there. */
+    public CompletableFuture<HandOffResponse> handOff(int containerId, Member target, EpochPosition offer) {
+        return supervisors.get(containerId).handOff(target, offer);
     }
 
     /** Samples the load of each container, and returns the entries of a heartbeat. */

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.HandoffGrant;
+import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -14,11 +17,13 @@ import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.TakeoverReport;
 import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.HandOffResponse;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.EpochPositions;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -129,13 +134,25 @@ final class ContainerSupervisor {
         getInstance().ifPresent(current -> applyAssignmentToInstance(current, role));
     }
 
-    /** Seals the serving instance, if any, and redirects its clients to {@code target}. */
-    CompletableFuture<EpochPosition> handOff(Member target) {
-        getInstance()
-                .flatMap(ContainerInstance::getServingStatus)
-                .ifPresent(
-                        status -> context.routingTable().setHandoffRedirect(containerId, target, status.epoch() + 1));
-        return sealInstance();
+    /** Hands the serving instance, if any, to {@code target}, and redirects its clients there. */
+    CompletableFuture<HandOffResponse> handOff(Member target, EpochPosition offer) {
+        ContainerInstance current = instance;
+        Optional<ContainerStatus> status = Optional.ofNullable(current).flatMap(ContainerInstance::getServingStatus);
+        status.ifPresent(
+                serving -> context.routingTable().setHandoffRedirect(containerId, target, serving.epoch() + 1));
+        TakeoverHint prefetched =
+                EpochPositions.toHint(offer, context.coordinator().getView());
+        UUID attemptId = prefetched.attemptId();
+        if (current == null || status.isEmpty() || attemptId == null) {
+            return sealInstance().thenApply(_ -> HandOffResponse.getDefaultInstance());
+        }
+        return current.getContainer()
+                .handOffTo(new HandoffOffer(target.getNodeId(), attemptId, prefetched.epoch(), prefetched.logOffset()))
+                .thenApply(result -> result.map(grant -> HandOffResponse.newBuilder()
+                                .setPosition(current.toPosition(grant.position()))
+                                .setContent(ByteString.copyFrom(grant.content().duplicate()))
+                                .build())
+                        .orElseGet(HandOffResponse::getDefaultInstance));
     }
 
     /** Hands off a serving instance and closes any other. The position has epoch 0 if none served. */
@@ -287,15 +304,18 @@ final class ContainerSupervisor {
         TakeoverHint hint = EpochPositions.toHint(
                 roles.getEntry().getHint(), context.coordinator().getView());
         String description = "takeover";
+        Optional<HandoffGrant> grant = Optional.empty();
         if (planned) {
             IncomingHandoff.Result handoff =
                     new IncomingHandoff(containerId, context, roles).prepareTakeover(container, hint);
             hint = handoff.hint();
-            context.metrics().recordHandoff(handoff.prefetchEnd(), handoff.sealEnd());
-            description = "handoff (prefetched at " + handoff.prefetchEnd().toMillis() + " ms, sealed at "
-                    + handoff.sealEnd().toMillis() + " ms)";
+            grant = handoff.grant();
+            context.metrics().recordHandoff(handoff.prefetchEnd(), handoff.grantEnd());
+            description = "handoff (prefetched at " + handoff.prefetchEnd().toMillis() + " ms, granted at "
+                    + handoff.grantEnd().toMillis() + " ms)";
         }
-        ContainerStatus status = scheduler.await(container.open(hint));
+        ContainerStatus status =
+                scheduler.await(grant.isPresent() ? container.acceptHandoff(grant.get()) : container.open(hint));
         long durationMillis = stopwatch.elapsed().toMillis();
         openFailure = null;
         getInstance().ifPresent(current -> claimedPosition = current.toPosition(status.hint()));

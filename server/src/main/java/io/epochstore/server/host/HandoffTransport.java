@@ -2,6 +2,7 @@ package io.epochstore.server.host;
 
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.HandOffRequest;
+import io.epochstore.protocol.v1.peer.HandOffResponse;
 import io.epochstore.protocol.v1.peer.Member;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,6 +11,6 @@ public interface HandoffTransport {
     /** Returns how far {@code owner} has committed. Fails after a short deadline. */
     CompletableFuture<EpochPosition> requestPosition(Member owner, int containerId);
 
-    /** Returns where {@code owner} sealed the container. Fails after a short deadline. */
-    CompletableFuture<EpochPosition> requestHandoff(Member owner, HandOffRequest request);
+    /** Returns the epoch that {@code owner} has created for the caller. Fails after a short deadline. */
+    CompletableFuture<HandOffResponse> requestHandoff(Member owner, HandOffRequest request);
 }

@@ -2,6 +2,8 @@ package io.epochstore.server.host;
 
 import com.google.common.base.Stopwatch;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.HandoffGrant;
+import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.EpochPosition;
@@ -19,7 +21,7 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The target's side of a planned handoff, up to the owner's seals. Thread-safe. */
+/** The target's side of a planned handoff, up to the owner's grant. Thread-safe. */
 final class IncomingHandoff {
     private static final Logger LOG = LoggerFactory.getLogger(IncomingHandoff.class);
 
@@ -28,8 +30,8 @@ final class IncomingHandoff {
     private final Scheduler scheduler;
     private final RoleWatch roles;
 
-    /** The hint with which to open the container, and the times from the start at which the two steps ended. */
-    record Result(TakeoverHint hint, Duration prefetchEnd, Duration sealEnd) {}
+    /** The grant, or else the hint, with which to open the container, and the times at which the two steps ended. */
+    record Result(Optional<HandoffGrant> grant, TakeoverHint hint, Duration prefetchEnd, Duration grantEnd) {}
 
     IncomingHandoff(int containerId, HostContext context, RoleWatch roles) {
         this.containerId = containerId;
@@ -39,16 +41,16 @@ final class IncomingHandoff {
     }
 
     /**
-     * Prefetches {@code container} while its owner serves, and then asks the owner to seal its epoch. Blocks.
+     * Prefetches {@code container} while its owner serves, and then asks the owner for the next epoch. Blocks.
      *
      * @throws CancellationException if the owner did not hand off, and no fresh assignment permits fencing it
      */
     Result prepareTakeover(Container container, TakeoverHint assignedHint) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         TakeoverHint prefetched = prefetchState(container, assignedHint);
+        HandoffOffer offer = scheduler.await(container.createOffer(prefetched.epoch()));
         Duration prefetchEnd = stopwatch.elapsed();
-        TakeoverHint sealed = requestHandoff().orElse(prefetched);
-        return new Result(sealed, prefetchEnd, stopwatch.elapsed());
+        return new Result(requestHandoff(offer), prefetched, prefetchEnd, stopwatch.elapsed());
     }
 
     /** Prefetches up to the owner's position, and returns that position, or {@code hint} if the owner does not answer. */
@@ -66,20 +68,32 @@ final class IncomingHandoff {
 
     private Optional<TakeoverHint> requestPosition() {
         try {
-            return callOwner(owner -> context.transport().requestPosition(owner, containerId));
+            return callOwner(owner -> context.transport().requestPosition(owner, containerId))
+                    .flatMap(this::toHint);
         } catch (StatusRuntimeException _) {
             return Optional.empty();
         }
     }
 
-    /** Returns the position of the seals. If the owner does not answer, the takeover fences it. */
-    private Optional<TakeoverHint> requestHandoff() {
+    private Optional<TakeoverHint> toHint(EpochPosition position) {
+        return Optional.of(EpochPositions.toHint(position, context.coordinator().getView()))
+                .filter(hint -> hint.epoch() > 0);
+    }
+
+    /** Returns empty if the owner does not answer, so that a takeover fences it. */
+    private Optional<HandoffGrant> requestHandoff(HandoffOffer offer) {
+        var prefetched = new TakeoverHint(offer.prefetchedEpoch(), 0, offer.prefetchedLogOffset(), offer.attemptId());
         HandOffRequest request = HandOffRequest.newBuilder()
                 .setContainerId(containerId)
                 .setTarget(context.self().getIncarnation())
+                .setOffer(EpochPositions.toPosition(
+                        prefetched, context.coordinator().getView().assignment().getRestoreCount()))
                 .build();
         try {
-            return callOwner(owner -> context.transport().requestHandoff(owner, request));
+            return callOwner(owner -> context.transport().requestHandoff(owner, request))
+                    .flatMap(response -> toHint(response.getPosition())
+                            .map(position -> new HandoffGrant(
+                                    position, response.getContent().asReadOnlyByteBuffer())));
         } catch (StatusRuntimeException failure) {
             LOG.warn("The owner did not hand off container {}: {}", containerId, failure.getMessage());
             if (roles.readFreshRole().filter(Role::mayOpen).isEmpty()) {
@@ -90,7 +104,7 @@ final class IncomingHandoff {
     }
 
     /** Returns the owner's answer, or empty as soon as the owner has failed over to this node. */
-    private Optional<TakeoverHint> callOwner(Function<Member, CompletableFuture<EpochPosition>> call) {
+    private <T> Optional<T> callOwner(Function<Member, CompletableFuture<T>> call) {
         CompletableFuture<?> change = roles.whenChanged();
         ClusterView view = context.coordinator().getView();
         ContainerEntry entry = view.getContainer(containerId);
@@ -98,11 +112,10 @@ final class IncomingHandoff {
         if (Role.of(entry, context.self()) != Role.TARGET || owner.isEmpty()) {
             return Optional.empty();
         }
-        CompletableFuture<EpochPosition> response = call.apply(owner.get());
+        CompletableFuture<T> response = call.apply(owner.get());
         scheduler.awaitCompletion(CompletableFuture.anyOf(response, change));
         return response.isDone() || roles.getRole() != Role.OWNER
-                ? Optional.of(EpochPositions.toHint(scheduler.await(response), view))
-                        .filter(position -> position.epoch() > 0)
+                ? Optional.of(scheduler.await(response))
                 : Optional.empty();
     }
 }

@@ -6,6 +6,7 @@ import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.GetPositionRequest;
 import io.epochstore.protocol.v1.peer.HandOffRequest;
+import io.epochstore.protocol.v1.peer.HandOffResponse;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
@@ -64,7 +65,7 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport, J
     }
 
     @Override
-    public CompletableFuture<EpochPosition> requestHandoff(Member owner, HandOffRequest request) {
+    public CompletableFuture<HandOffResponse> requestHandoff(Member owner, HandOffRequest request) {
         return callPeer(owner, CALL_TIMEOUT, (stub, observer) -> stub.handOff(request, observer));
     }
 

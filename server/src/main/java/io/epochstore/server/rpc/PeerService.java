@@ -7,6 +7,7 @@ import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.GetPositionRequest;
 import io.epochstore.protocol.v1.peer.HandOffRequest;
+import io.epochstore.protocol.v1.peer.HandOffResponse;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
@@ -82,10 +83,12 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     }
 
     @Override
-    public void handOff(HandOffRequest request, StreamObserver<EpochPosition> responses) {
+    public void handOff(HandOffRequest request, StreamObserver<HandOffResponse> responses) {
         Futures.addCallback(
-                scheduler.fork("handoff", () -> handOffIfAssigned(request.getContainerId(), request.getTarget())),
-                position -> completeCall(responses, position),
+                scheduler.fork(
+                        "handoff",
+                        () -> handOffIfAssigned(request.getContainerId(), request.getTarget(), request.getOffer())),
+                response -> completeCall(responses, response),
                 failure -> responses.onError(Status.FAILED_PRECONDITION
                         .withDescription(failure.getMessage())
                         .asRuntimeException()));
@@ -100,7 +103,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
                         Status.UNAVAILABLE.withDescription(failure.getMessage()).asRuntimeException()));
     }
 
-    private EpochPosition handOffIfAssigned(int containerId, long targetIncarnation) {
+    private HandOffResponse handOffIfAssigned(int containerId, long targetIncarnation, EpochPosition offer) {
         host.validateContainerId(containerId);
         Member target = coordinator
                 .awaitView(
@@ -108,6 +111,6 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
                 .flatMap(view -> view.findMember(targetIncarnation))
                 .orElseThrow(() ->
                         new IllegalStateException("the caller is not the handoff target of container " + containerId));
-        return scheduler.await(host.handOff(containerId, target));
+        return scheduler.await(host.handOff(containerId, target, offer));
     }
 }

@@ -26,7 +26,8 @@ class ArchitectureTest {
     /** The packages of core, lowest layer first. */
     private static final List<List<String>> CORE_LAYERS = List.of(
             List.of("format.layout", "api"),
-            List.of("format.table", "format.chunk", "format.log", "format.journal", "state.epoch"),
+            List.of("format.table", "format.chunk", "format.journal"),
+            List.of("format.log", "state.epoch"),
             List.of("format.metadata", "recovery"),
             List.of("state.segment"),
             List.of("write.commit", "write.checkpoint", "read.range"),

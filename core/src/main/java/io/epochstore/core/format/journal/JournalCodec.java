@@ -17,6 +17,9 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.layout.TaggedFields;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 
 /** The stored format of journal records, specified in {@code docs/formats/journal.md}. */
@@ -27,6 +30,7 @@ final class JournalCodec {
     private static final int REPLACE_TABLES = 4;
     private static final int ADVANCE_LOG = 5;
     private static final int REMOVE_GARBAGE = 6;
+    private static final int CONFIRM_CLAIM = 7;
 
     private JournalCodec() {}
 
@@ -35,6 +39,7 @@ final class JournalCodec {
         var body = new BinaryWriter();
         if (isSnapshotSlot(key)) {
             writeSnapshot(state, body);
+            writePlacementField(state, body);
         } else {
             body.writeLong(delta.timeMillis()).writeList(delta.edits(), JournalCodec::writeEdit);
         }
@@ -46,8 +51,10 @@ final class JournalCodec {
     }
 
     private static Slot.Written<JournalRecord> readRecord(BinaryReader body, JournalKey key) {
-        JournalRecord decoded =
-                isSnapshotSlot(key) ? new Snapshot(readSnapshot(body, key)) : readDelta(body, key.containerId());
+        JournalRecord decoded = isSnapshotSlot(key)
+                ? new Snapshot(readSnapshot(body, key)
+                        .applyPlacementField(TaggedFields.readFrom(body, JournalState.PLACEMENT_TAG)))
+                : readDelta(body, key.containerId());
         // The journal is written serially, so a record proves that all earlier slots are committed.
         return new Slot.Written<>(decoded, key.offset());
     }
@@ -82,6 +89,43 @@ final class JournalCodec {
         }
     }
 
+    static void writePlacementField(JournalState state, BinaryWriter body) {
+        if (!state.placement().equals(EpochPlacement.HASHED)
+                || state.inheritedLog().stream()
+                        .anyMatch(range -> !range.buckets().equals(EpochPlacement.HASHED.logBuckets()))) {
+            TaggedFields.writeField(body, JournalState.PLACEMENT_TAG, field -> {
+                state.placement().writeTo(field);
+                state.inheritedLog().forEach(range -> field.writeList(range.buckets(), EpochPlacement::writeBucket));
+            });
+        }
+    }
+
+    static JournalState readPlacement(JournalState state, BinaryReader field) {
+        try {
+            EpochPlacement placement = EpochPlacement.readFrom(field);
+            List<LogRange> inheritedLog = new ArrayList<>();
+            for (LogRange range : state.inheritedLog()) {
+                inheritedLog.add(new LogRange(
+                        range.epoch(),
+                        range.startOffset(),
+                        range.endOffset(),
+                        field.readList(EpochPlacement::readBucket)));
+            }
+            return new JournalState(
+                    state.containerId(),
+                    state.epoch(),
+                    state.offset(),
+                    state.tables(),
+                    inheritedLog,
+                    state.logStart(),
+                    state.intents(),
+                    state.garbage(),
+                    placement);
+        } catch (IllegalArgumentException exception) {
+            throw field.newCorruption("invalid placement: " + exception.getMessage());
+        }
+    }
+
     private static boolean isSnapshotSlot(JournalKey key) {
         return key.offset() % Format.SNAPSHOT_INTERVAL == 0;
     }
@@ -97,6 +141,8 @@ final class JournalCodec {
 
     private static void writeEdit(JournalEdit edit, BinaryWriter writer) {
         switch (edit) {
+            case JournalEdit.ConfirmClaim(UUID attemptId, EpochPlacement placement) ->
+                placement.writeTo(writer.writeByte(CONFIRM_CLAIM).writeUuid(attemptId));
             case AddIntent(ChunkKey key) -> key.writeTo(writer.writeByte(ADD_INTENT));
             case PublishIntent(ChunkKey key) -> key.writeTo(writer.writeByte(PUBLISH_INTENT));
             case AbandonIntent(ChunkKey key) -> key.writeTo(writer.writeByte(ABANDON_INTENT));
@@ -137,6 +183,7 @@ final class JournalCodec {
                         body.readList(reader -> TableChunkDescriptor.readFrom(reader, containerId)));
             case ADVANCE_LOG -> new AdvanceLog(body.readVarLong(), body.readVarLong(), body.readVarLong());
             case REMOVE_GARBAGE -> new RemoveGarbage(ChunkKey.readFrom(body, containerId), body.readVarLong());
+            case CONFIRM_CLAIM -> new JournalEdit.ConfirmClaim(body.readUuid(), EpochPlacement.readFrom(body));
             default -> throw body.newUnknownTag("journal edit", tag);
         };
     }

@@ -4,9 +4,13 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import java.util.List;
+import java.util.UUID;
 
 /** One change to a {@link JournalState}. An edit that drops a chunk's last reference also marks it, so none can leak. */
 public sealed interface JournalEdit {
+    /** Names the one claimant that may serve the epoch, in its first slot. It changes no state. */
+    record ConfirmClaim(UUID attemptId, EpochPlacement placement) implements JournalEdit {}
+
     /** Names a pack, table or segment chunk of the current epoch. Its PUT may start once this edit is durable. */
     record AddIntent(ChunkKey key) implements JournalEdit {}
 

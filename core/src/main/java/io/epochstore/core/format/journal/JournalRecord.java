@@ -5,6 +5,7 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.objectstore.ByteRange;
 import java.util.List;
+import java.util.Optional;
 
 /** The owner's content of one journal slot. */
 public sealed interface JournalRecord {
@@ -15,6 +16,13 @@ public sealed interface JournalRecord {
     record Delta(List<JournalEdit> edits, long timeMillis) implements JournalRecord {
         public Delta {
             edits = List.copyOf(edits);
+        }
+
+        /** Returns the claim that this record confirms. Only the first slot has one, from format 3 on. */
+        public Optional<JournalEdit.ConfirmClaim> findClaim() {
+            return !edits.isEmpty() && edits.getFirst() instanceof JournalEdit.ConfirmClaim claim
+                    ? Optional.of(claim)
+                    : Optional.empty();
         }
     }
 

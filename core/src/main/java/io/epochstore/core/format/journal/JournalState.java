@@ -1,5 +1,7 @@
 package io.epochstore.core.format.journal;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -7,6 +9,7 @@ import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TaggedFields;
 import java.util.List;
 
 /**
@@ -27,8 +30,12 @@ public record JournalState(
         List<LogRange> inheritedLog,
         long logStart,
         List<ChunkKey> intents,
-        List<GarbageRange> garbage) {
-    /** The first journal slot of an epoch. */
+        List<GarbageRange> garbage,
+        EpochPlacement placement) {
+    /** The tag of a snapshot's field with the buckets. An epoch record has it among its own fields. */
+    public static final int PLACEMENT_TAG = 3;
+
+    /** The first journal slot of an epoch. It is permanent, and decides between claimants if the epoch record is lost. */
     public static final long FIRST_SLOT = 1;
 
     /** A journal ends with this many consecutive permanent seals, so that the loss of one leaves its owner fenced. */
@@ -44,9 +51,48 @@ public record JournalState(
         garbage = List.copyOf(garbage);
     }
 
+    /** Creates a version with {@link EpochPlacement#HASHED}. */
+    public JournalState(
+            int containerId,
+            long epoch,
+            long offset,
+            List<TableChunkDescriptor> tables,
+            List<LogRange> inheritedLog,
+            long logStart,
+            List<ChunkKey> intents,
+            List<GarbageRange> garbage) {
+        this(containerId, epoch, offset, tables, inheritedLog, logStart, intents, garbage, EpochPlacement.HASHED);
+    }
+
     /** Returns the first version of a container's first epoch. */
     public static JournalState createInitial(int containerId) {
         return new JournalState(containerId, Format.FIRST_EPOCH, 0, List.of(), List.of(), 0, List.of(), List.of());
+    }
+
+    public JournalState withPlacement(EpochPlacement newPlacement) {
+        return new JournalState(
+                containerId, epoch, offset, tables, inheritedLog, logStart, intents, garbage, newPlacement);
+    }
+
+    /** Returns the key of this epoch's journal slot {@code slotOffset}. */
+    public JournalKey getJournalKey(long slotOffset) {
+        return placement.getJournalKey(containerId, epoch, slotOffset);
+    }
+
+    /** Returns the copies of this epoch's log slot {@code slotOffset}. */
+    public List<LogKey> listLogCopies(long slotOffset) {
+        return new LogKey(containerId, epoch, slotOffset).listCopies(placement.logBuckets());
+    }
+
+    /** Returns the copies of {@code slot}, which is of this epoch or inherited. */
+    public List<LogKey> listLogCopies(LogKey slot) {
+        for (LogRange range : inheritedLog) {
+            if (range.contains(slot)) {
+                return slot.listCopies(range.buckets());
+            }
+        }
+        checkArgument(slot.epoch() == epoch, "%s is not in the log of epoch %s", slot, epoch);
+        return listLogCopies(slot.offset());
     }
 
     /** Returns whether {@code key} is an inherited live log chunk, or a slot of this epoch at or above the log start. */
@@ -72,14 +118,14 @@ public record JournalState(
     }
 
     /**
-     * Returns the first version of the next epoch, given that seals follow this version in the journal. It inherits
+     * Returns the first version of the next epoch, given that this version is the last of its own. It inherits
      * the committed log, and marks this epoch's intents, journal and fenced log slots, but not the permanent seals.
      */
-    public JournalState startNextEpoch(SealPosition journalSeal, SealPosition logSeal, long timeMillis) {
-        return new JournalStateBuilder(this, timeMillis).buildNextEpoch(journalSeal, logSeal);
+    public JournalState startNextEpoch(EpochEnd end, EpochPlacement nextPlacement, long timeMillis) {
+        return new JournalStateBuilder(this, timeMillis).buildNextEpoch(end, nextPlacement);
     }
 
-    /** Writes everything except the container id, epoch and offset, which the key of the enclosing object gives. */
+    /** Writes the positional fields. The key of the enclosing object gives the container id, epoch and offset. */
     public void writeTo(BinaryWriter writer) {
         JournalCodec.writeSnapshot(this, writer);
     }
@@ -87,5 +133,16 @@ public record JournalState(
     /** Reads what {@link #writeTo} wrote for the version at {@code position}. */
     public static JournalState readFrom(BinaryReader reader, JournalKey position) {
         return JournalCodec.readSnapshot(reader, position);
+    }
+
+    /** Writes the field {@link #PLACEMENT_TAG}, unless all keys are hashed. */
+    public void writePlacementField(BinaryWriter writer) {
+        JournalCodec.writePlacementField(this, writer);
+    }
+
+    /** Returns this result of {@link #readFrom} with the buckets in {@code fields}. */
+    public JournalState applyPlacementField(TaggedFields fields) {
+        return fields.readField(PLACEMENT_TAG, field -> JournalCodec.readPlacement(this, field))
+                .orElse(this);
     }
 }

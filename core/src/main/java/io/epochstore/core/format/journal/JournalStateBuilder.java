@@ -10,7 +10,6 @@ import io.epochstore.core.format.journal.JournalEdit.RemoveGarbage;
 import io.epochstore.core.format.journal.JournalEdit.ReplaceTables;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.core.format.layout.ObjectKind;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
@@ -50,6 +49,7 @@ final class JournalStateBuilder {
 
     void applyEdit(JournalEdit edit) {
         switch (edit) {
+            case JournalEdit.ConfirmClaim _ -> {}
             case AddIntent(ChunkKey key) -> addIntent(key);
             case PublishIntent(ChunkKey key) -> {
                 checkArgument(!(key instanceof TableKey), "table chunk %s must be published by ReplaceTables", key);
@@ -77,25 +77,43 @@ final class JournalStateBuilder {
                 inheritedLog,
                 logStart,
                 List.copyOf(intents),
-                garbage);
+                garbage,
+                base.placement());
     }
 
-    JournalState buildNextEpoch(SealPosition journalSeal, SealPosition logSeal) {
-        checkArgument(
-                journalSeal.offset() == base.offset() + 1,
-                "journal seal %s does not follow version %s",
-                journalSeal,
-                base.offset());
-        checkArgument(logSeal.offset() >= logStart, "log seal %s is below logStart %s", logSeal, logStart);
-        if (logSeal.offset() > logStart) {
-            inheritedLog.add(new LogRange(base.epoch(), logStart, logSeal.offset()));
-        }
+    JournalState buildNextEpoch(EpochEnd end, EpochPlacement nextPlacement) {
+        checkArgument(end.journalLimit() > base.offset(), "%s does not follow version %s", end, base.offset());
+        checkArgument(end.logEnd() >= logStart, "%s is below logStart %s", end, logStart);
+        inheritLog(end);
         intents.forEach(key -> markRange(key, 1, 0));
-        markSlots(ObjectKind.JOURNAL, JournalState.FIRST_SLOT, base.offset());
-        markSlots(ObjectKind.JOURNAL, journalSeal.offset() + JournalState.SEAL_COUNT, journalSeal.lastFencedOffset());
-        markSlots(ObjectKind.LOG, logSeal.offset() + 1, logSeal.lastFencedOffset());
+        markSlots(base.getJournalKey(JournalState.FIRST_SLOT + 1), end.journalLimit(), end.seals());
+        base.listLogCopies(end.logEnd()).forEach(copy -> markSlots(copy, end.logLimit(), end.seals()));
         return new JournalState(
-                base.containerId(), base.epoch() + 1, 0, base.tables(), inheritedLog, 0, List.of(), garbage);
+                base.containerId(),
+                base.epoch() + 1,
+                0,
+                base.tables(),
+                inheritedLog,
+                0,
+                List.of(),
+                garbage,
+                nextPlacement);
+    }
+
+    /** Adds one range for each run of slots that have the same buckets. */
+    private void inheritLog(EpochEnd end) {
+        for (long offset = logStart; offset < end.logEnd(); offset++) {
+            List<Integer> buckets = new ArrayList<>(base.placement().logBuckets());
+            for (LogKey copy : end.extraCopies()) {
+                if (copy.offset() == offset) {
+                    buckets.addFirst(copy.bucket());
+                }
+            }
+            boolean extendsRange =
+                    offset > logStart && inheritedLog.getLast().buckets().equals(buckets);
+            long startOffset = extendsRange ? inheritedLog.removeLast().startOffset() : offset;
+            inheritedLog.add(new LogRange(base.epoch(), startOffset, offset + 1, buckets));
+        }
     }
 
     private void addIntent(ChunkKey key) {
@@ -140,13 +158,17 @@ final class JournalStateBuilder {
     private void advanceLog(AdvanceLog advance) {
         checkArgument(advance.epoch() <= base.epoch(), "%s is beyond epoch %s", advance, base.epoch());
         List<LogRange> released = new ArrayList<>();
-        while (!inheritedLog.isEmpty() && inheritedLog.getFirst().epoch() < advance.epoch()) {
+        while (!inheritedLog.isEmpty() && passesFirstRange(advance)) {
             released.add(inheritedLog.removeFirst());
         }
         if (advance.epoch() == base.epoch()) {
             checkArgument(advance.offset() >= logStart, "%s is below logStart %s", advance, logStart);
             if (advance.offset() > logStart) {
-                released.add(new LogRange(base.epoch(), logStart, advance.offset()));
+                released.add(new LogRange(
+                        base.epoch(),
+                        logStart,
+                        advance.offset(),
+                        base.placement().logBuckets()));
             }
             logStart = advance.offset();
         } else if (!inheritedLog.isEmpty() && inheritedLog.getFirst().epoch() == advance.epoch()) {
@@ -157,10 +179,10 @@ final class JournalStateBuilder {
                     advance,
                     range);
             if (advance.offset() > range.startOffset()) {
-                released.add(new LogRange(range.epoch(), range.startOffset(), advance.offset()));
+                released.add(range.withOffsets(range.startOffset(), advance.offset()));
             }
             if (advance.offset() < range.endOffset()) {
-                inheritedLog.addFirst(new LogRange(range.epoch(), advance.offset(), range.endOffset()));
+                inheritedLog.addFirst(range.withOffsets(advance.offset(), range.endOffset()));
             }
         }
         long chunkCount = released.stream()
@@ -168,19 +190,33 @@ final class JournalStateBuilder {
                 .sum();
         for (LogRange range : released) {
             long count = range.endOffset() - range.startOffset();
-            markRange(
-                    new LogKey(base.containerId(), range.epoch(), range.startOffset()),
-                    count,
-                    advance.sizeBytes() / chunkCount * count);
+            for (int bucket : range.buckets()) {
+                markRange(
+                        new LogKey(base.containerId(), range.epoch(), range.startOffset(), bucket),
+                        count,
+                        advance.sizeBytes() / chunkCount * count);
+            }
         }
     }
 
-    private void markSlots(ObjectKind kind, long firstOffset, long lastOffset) {
-        if (firstOffset <= lastOffset) {
-            markRange(
-                    SystemChunkKey.of(kind, base.containerId(), base.epoch(), firstOffset),
-                    lastOffset - firstOffset + 1,
-                    0);
+    /** Returns whether {@code advance} lies in or beyond a later range than the first. An epoch can have several. */
+    private boolean passesFirstRange(AdvanceLog advance) {
+        return inheritedLog.getFirst().epoch() < advance.epoch()
+                || (inheritedLog.size() > 1
+                        && inheritedLog.get(1).epoch() == advance.epoch()
+                        && inheritedLog.get(1).startOffset() <= advance.offset());
+    }
+
+    /** Marks the slots from {@code first} up to {@code limitOffset} in the bucket of {@code first}, except {@code seals}. */
+    private void markSlots(SystemChunkKey first, long limitOffset, List<SystemChunkKey> seals) {
+        long startOffset = first.offset();
+        for (long offset = startOffset; offset <= limitOffset; offset++) {
+            if (offset == limitOffset || seals.contains(first.withOffset(offset))) {
+                if (offset > startOffset) {
+                    markRange(first.withOffset(startOffset), offset - startOffset, 0);
+                }
+                startOffset = offset + 1;
+            }
         }
     }
 

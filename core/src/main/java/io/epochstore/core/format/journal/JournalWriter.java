@@ -9,6 +9,7 @@ import io.epochstore.runtime.SerialExecutor;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +25,14 @@ public final class JournalWriter {
     private final ContainerStore store;
     private final Environment environment;
     private final SerialExecutor executor;
+    private final JournalState firstVersion;
+    private final CompletableFuture<Void> confirmed = new CompletableFuture<>();
     private volatile JournalState state;
 
     // Confined to the executor.
     private final List<Submission> queued = new ArrayList<>();
     private boolean writing;
+    private @Nullable CompletableFuture<JournalState> stopped;
     private @Nullable Throwable failure;
 
     /** Creates the writer of the slots after {@code state}, which must be the epoch's latest durable version. */
@@ -36,12 +40,47 @@ public final class JournalWriter {
         this.store = store;
         this.environment = environment;
         this.executor = environment.scheduler().newSerialExecutor();
+        this.firstVersion = state;
         this.state = state;
     }
 
     /** Returns the latest version that is known to be durable. */
     public JournalState getState() {
         return state;
+    }
+
+    /** Returns the version with which the epoch began. It knows the buckets of every slot that has been live since. */
+    public JournalState getFirstVersion() {
+        return firstVersion;
+    }
+
+    /** Starts to write {@code attemptId} to the first slot. Call it before {@link #submit}. */
+    public void confirmClaim(UUID attemptId) {
+        Futures.addCallback(
+                submit(List.of(new JournalEdit.ConfirmClaim(attemptId, state.placement()))),
+                _ -> confirmed.complete(null),
+                confirmed::completeExceptionally);
+    }
+
+    /**
+     * Returns a future that completes when {@link #confirmClaim} has committed. The owner must neither answer nor write its log before: if the
+     * store has lost an epoch record, two contenders can each have created it.
+     */
+    public CompletableFuture<Void> whenClaimConfirmed() {
+        return confirmed;
+    }
+
+    /**
+     * Starts no further record, and returns the last version once the record in flight has committed. Queued and later
+     * submissions never complete. Call it once.
+     */
+    public CompletableFuture<JournalState> stopWriting() {
+        var lastVersion = new CompletableFuture<JournalState>();
+        executor.execute(() -> {
+            stopped = lastVersion;
+            writeQueued();
+        });
+        return lastVersion;
     }
 
     /**
@@ -58,7 +97,18 @@ public final class JournalWriter {
     }
 
     private void writeQueued() {
-        if (writing || queued.isEmpty()) {
+        if (writing) {
+            return;
+        }
+        if (stopped != null) {
+            if (failure == null) {
+                stopped.complete(state);
+            } else {
+                stopped.completeExceptionally(failure);
+            }
+            return;
+        }
+        if (queued.isEmpty()) {
             return;
         }
         List<Submission> batch = List.copyOf(queued);
@@ -80,7 +130,7 @@ public final class JournalWriter {
                 .toList();
         long timeMillis = store.getTimeMillis(environment.clock());
         JournalState newState = state.applyEdits(edits, timeMillis);
-        var key = new JournalKey(newState.containerId(), newState.epoch(), newState.offset());
+        JournalKey key = newState.getJournalKey(newState.offset());
         byte[] content =
                 JournalCodec.encode(store.clusterId(), key, new JournalRecord.Delta(edits, timeMillis), newState);
         SlotWriter.writeSlot(store, key, Unpooled.wrappedBuffer(content));

@@ -1,5 +1,7 @@
 package io.epochstore.core.format.log;
 
+import com.google.common.collect.Iterables;
+import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.Format;
@@ -9,8 +11,13 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * start, so operations wait in the source's open chunk and never as encoded chunks. Confined to one executor.
  *
  * <p>Up to {@link Format#LOG_WINDOW} slots are in flight. A chunk is committed only when it and every earlier chunk are
- * stored, since a successor recovers nothing above the first slot that it seals.
+ * stored, since a successor recovers nothing above the first slot that it seals. It is stored when a majority of the
+ * log's buckets hold it. {@link LogQuorum} reads and seals slots, and the journal's log start trims them.
  */
 public final class EpochLog implements AutoCloseable {
     /** Supplies chunks and receives their outcomes, on the log's executor. Any method may call the log. */
@@ -42,34 +50,62 @@ public final class EpochLog implements AutoCloseable {
         void onFailed(Throwable cause);
     }
 
+    /** The PUT of a committed chunk's last copy is abandoned after one to two of these. */
+    private static final Duration ABANDON_INTERVAL = Duration.ofMillis(250);
+
     private static final class PendingChunk {
         final LogChunk chunk;
-        boolean stored;
+        final CancellableStore requests;
+        int storedCount;
+        int failedCount;
 
-        PendingChunk(LogChunk chunk) {
+        PendingChunk(LogChunk chunk, CancellableStore requests) {
             this.chunk = chunk;
+            this.requests = requests;
         }
     }
 
     private final ContainerStore store;
-    private final LogKey firstSlot;
+    private final long epoch;
+    private final List<Integer> buckets;
+    private final int majority;
     private final Scheduler scheduler;
     private final SerialExecutor executor;
     private final Source source;
     private final Deque<PendingChunk> window = new ArrayDeque<>();
+
+    /** Committed chunks whose last copy is still being written. */
+    private final Deque<PendingChunk> incomplete = new ArrayDeque<>();
+
+    /** A bucket that has confirmed each slot that can be live, by offset modulo the length. */
+    private final int[] confirmingBuckets = new int[Format.MAX_LIVE_LOG_CHUNKS + Format.LOG_WINDOW];
+
+    /** The permit of each bucket that has been requested and not yet used. */
+    private final Map<Integer, CompletableFuture<Void>> permits = new HashMap<>();
+
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private long committedOffset;
     private long nextOffset;
+    private boolean claimConfirmed;
     private boolean appendRequested;
     private boolean pulling;
+    private boolean stopping;
     private boolean closed;
 
+    /** Creates the log of the epoch whose journal is {@code journal}. */
     public EpochLog(
-            ContainerStore store, LogKey firstSlot, Scheduler scheduler, SerialExecutor executor, Source source) {
+            ContainerStore store, JournalWriter journal, Scheduler scheduler, SerialExecutor executor, Source source) {
         this.store = store;
-        this.firstSlot = firstSlot;
         this.scheduler = scheduler;
         this.executor = executor;
         this.source = source;
+        epoch = journal.getState().epoch();
+        buckets = journal.getState().placement().logBuckets();
+        majority = LogQuorum.computeMajority(buckets.size());
+        Futures.addCallback(
+                journal.whenClaimConfirmed(),
+                _ -> executor.execute(this::onClaimConfirmed),
+                cause -> executor.execute(() -> failLog(cause)));
     }
 
     /** Returns the lowest uncommitted slot. */
@@ -79,7 +115,14 @@ public final class EpochLog implements AutoCloseable {
 
     /** Returns the slot of the next chunk. */
     public LogKey getNextSlot() {
-        return (LogKey) firstSlot.withOffset(nextOffset);
+        return new LogKey(store.containerId(), epoch, nextOffset, buckets.getFirst());
+    }
+
+    /** Returns a copy that is known to exist of the live, committed chunk whose header has {@code key}. */
+    public LogKey getStoredCopy(LogKey key) {
+        return key.epoch() == epoch
+                ? key.inBucket(confirmingBuckets[(int) (key.offset() % confirmingBuckets.length)])
+                : key;
     }
 
     /**
@@ -91,11 +134,20 @@ public final class EpochLog implements AutoCloseable {
         pullChunks();
     }
 
+    /** Pulls no further chunk, for good. The result completes when every issued slot has committed. */
+    public CompletableFuture<Void> stopWriting() {
+        stopping = true;
+        pullChunks();
+        return stopped;
+    }
+
     /** Releases the uncommitted chunks and ends all callbacks. PUTs in flight may still take effect. Idempotent. */
     @Override
     public void close() {
         closed = true;
         window.forEach(pending -> pending.chunk.close());
+        Iterables.concat(window, incomplete).forEach(pending -> pending.requests.cancelRequests());
+        incomplete.clear();
         window.clear();
     }
 
@@ -104,7 +156,7 @@ public final class EpochLog implements AutoCloseable {
             return;
         }
         pulling = true;
-        while (appendRequested && !closed && window.size() < Format.LOG_WINDOW) {
+        while (appendRequested && !closed && !stopping && hasFreeSlot() && tryAcquirePermits()) {
             appendRequested = false;
             LogChunk chunk = source.takeChunk(getNextSlot(), committedOffset);
             if (chunk != null) {
@@ -112,30 +164,103 @@ public final class EpochLog implements AutoCloseable {
             }
         }
         pulling = false;
+        if (stopping && committedOffset == nextOffset) {
+            stopped.complete(null);
+        }
+    }
+
+    /** Only the confirmed claimant writes the log. Another's chunk would move the seal above a slot that this one reuses. */
+    private boolean hasFreeSlot() {
+        return claimConfirmed && window.size() < Format.LOG_WINDOW;
+    }
+
+    /** Returns whether a majority of the buckets permit a PUT. Otherwise each permit continues the pull when it arrives. */
+    private boolean tryAcquirePermits() {
+        int grantedCount = 0;
+        for (int bucket : buckets) {
+            grantedCount += permits.computeIfAbsent(bucket, this::requestPermit).isDone() ? 1 : 0;
+        }
+        return grantedCount >= majority;
+    }
+
+    private CompletableFuture<Void> requestPermit(int bucket) {
+        CompletableFuture<Void> permit = store.objects()
+                .acquireCreatePermit(getNextSlot().inBucket(bucket).format());
+        if (!permit.isDone()) {
+            Futures.addListener(permit, () -> executor.execute(this::pullChunks));
+        }
+        return permit;
     }
 
     private void writeChunk(LogChunk chunk) {
-        var pending = new PendingChunk(chunk);
+        var pending = new PendingChunk(chunk, new CancellableStore(store, scheduler));
         window.addLast(pending);
         nextOffset++;
-        ByteBuf content = chunk.bytes().retainedDuplicate();
-        Futures.addCallback(
-                SlotWriter.writeSlotAsync(store, chunk.header().key(), content, scheduler)
-                        .whenComplete((_, _) -> content.release()),
-                _ -> executor.execute(() -> onStored(pending)),
-                cause -> executor.execute(() -> onWriteFailed(cause)));
+        permits.values().removeIf(CompletableFuture::isDone);
+        ContainerStore target = buckets.size() == 1 ? store : pending.requests.toContainerStore();
+        for (int bucket : buckets) {
+            LogKey copy = chunk.header().key().inBucket(bucket);
+            ByteBuf content = chunk.bytes().retainedDuplicate();
+            Futures.addCallback(
+                    SlotWriter.writeSlotAsync(target, copy, content, scheduler)
+                            .whenComplete((_, _) -> content.release()),
+                    _ -> executor.execute(() -> onCopyStored(pending, copy)),
+                    cause -> executor.execute(() -> onCopyFailed(pending, cause)));
+        }
     }
 
-    private void onStored(PendingChunk pending) {
-        pending.stored = true;
-        while (!window.isEmpty() && window.getFirst().stored) {
+    private void onClaimConfirmed() {
+        claimConfirmed = true;
+        pullChunks();
+    }
+
+    private void onCopyStored(PendingChunk pending, LogKey copy) {
+        if (++pending.storedCount == 1) {
+            confirmingBuckets[(int) (copy.offset() % confirmingBuckets.length)] = copy.bucket();
+        }
+        commitStoredChunks();
+    }
+
+    /** One seal is enough to stop: the slot could otherwise wait for a bucket that is down. */
+    private void onCopyFailed(PendingChunk pending, Throwable cause) {
+        pending.failedCount++;
+        if (!isStored(pending) && (cause instanceof FencedException || pending.failedCount >= majority)) {
+            failLog(cause);
+        }
+    }
+
+    private boolean isStored(PendingChunk pending) {
+        return pending.storedCount >= majority;
+    }
+
+    private void commitStoredChunks() {
+        while (!window.isEmpty() && isStored(window.getFirst())) {
+            PendingChunk pending = window.removeFirst();
             committedOffset++;
-            source.onCommitted(window.removeFirst().chunk);
+            if (pending.storedCount + pending.failedCount < buckets.size()) {
+                incomplete.addLast(pending);
+                if (incomplete.size() == 1) {
+                    scheduleAbandonment();
+                }
+            }
+            source.onCommitted(pending.chunk);
         }
         pullChunks();
     }
 
-    private void onWriteFailed(Throwable cause) {
+    private void scheduleAbandonment() {
+        int count = incomplete.size();
+        executor.schedule(ABANDON_INTERVAL, () -> {
+            for (int index = 0; index < count && !closed; index++) {
+                incomplete.removeFirst().requests.cancelRequests();
+            }
+            if (!incomplete.isEmpty()) {
+                scheduleAbandonment();
+            }
+        });
+    }
+
+    private void failLog(Throwable cause) {
         if (!closed) {
             close();
             source.onFailed(cause);

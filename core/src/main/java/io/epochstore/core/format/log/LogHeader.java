@@ -120,6 +120,11 @@ public final class LogHeader {
                 expectedOffset);
     }
 
+    /** Returns the encoded body, which the caller must not change. */
+    byte[] getBody() {
+        return body;
+    }
+
     public LogKey key() {
         return key;
     }

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 
-/** Reads log chunks from the store and verifies every byte that it returns. Thread-safe; all methods block. */
+/** Reads single copies of log chunks, and verifies every byte that it returns. Thread-safe; all methods block. */
 public final class LogReader {
     /** One GET of this size returns the header of a chunk of about 2,000 appends. A longer header takes a second GET. */
     public static final int HEADER_READ_BYTES = 64 << 10;
@@ -41,7 +41,12 @@ public final class LogReader {
 
     /** Reads a whole committed chunk, or returns empty if it is absent. The caller closes the result. */
     public Optional<LogChunk> readChunk(LogHeader header) {
-        return readVerified(header, 0, header.sizeBytes(), header.segments()).map(bytes -> new LogChunk(header, bytes));
+        return readChunk(header, header.key());
+    }
+
+    Optional<LogChunk> readChunk(LogHeader header, LogKey copy) {
+        return readVerified(header, copy, 0, header.sizeBytes(), header.segments())
+                .map(bytes -> new LogChunk(header, bytes));
     }
 
     /**
@@ -49,6 +54,10 @@ public final class LogReader {
      * GET covers whole appends, since those are what has checksums. The caller releases the result.
      */
     public Optional<ByteBuf> readPayload(LogHeader header, SegmentOperations segment, long offset, int length) {
+        return readPayload(header.key(), segment, offset, length);
+    }
+
+    Optional<ByteBuf> readPayload(LogKey copy, SegmentOperations segment, long offset, int length) {
         checkArgument(length > 0, "length %s is not positive", length);
         long alignedStart = offset;
         long alignedEnd = offset + length;
@@ -61,7 +70,12 @@ public final class LogReader {
             }
         }
         int startPosition = segment.getPosition(alignedStart);
-        return readVerified(header, startPosition, segment.getPosition(alignedEnd) - startPosition, List.of(segment))
+        return readVerified(
+                        segment.header(),
+                        copy,
+                        startPosition,
+                        segment.getPosition(alignedEnd) - startPosition,
+                        List.of(segment))
                 .map(bytes -> bytes.slice(segment.getPosition(offset) - startPosition, length));
     }
 
@@ -78,24 +92,24 @@ public final class LogReader {
                 return readSlot(key, envelopeBytes, beforeSecondRead);
             }
             return LogCodec.decode(store.clusterId(), key, prefix).map(header -> {
-                verifySize(header, content);
+                verifySize(header, key, content);
                 return new StoredLogHeader(header, content.creationTimeMillis());
             });
         }
     }
 
     private Optional<ByteBuf> readVerified(
-            LogHeader header, int position, int length, List<SegmentOperations> segments) {
-        Optional<ObjectContent> response = store.objects().read(header.key().format(), ByteRange.of(position, length));
+            LogHeader header, LogKey copy, int position, int length, List<SegmentOperations> segments) {
+        Optional<ObjectContent> response = store.objects().read(copy.format(), ByteRange.of(position, length));
         if (response.isEmpty()) {
             return Optional.empty();
         }
         try (ObjectContent content = response.get()) {
             // A slow contender can seal a slot whose chunk was collected. The chunk is then absent, not damaged.
-            if (content.objectSize() != header.sizeBytes() && !(readSlot(header.key()) instanceof Slot.Written)) {
+            if (content.objectSize() != header.sizeBytes() && !(readSlot(copy) instanceof Slot.Written)) {
                 return Optional.empty();
             }
-            verifySize(header, content);
+            verifySize(header, copy, content);
             ByteBuf bytes = content.bytes().slice();
             checkState(
                     bytes.readableBytes() == length,
@@ -103,15 +117,15 @@ public final class LogReader {
                     header.key(),
                     bytes.readableBytes(),
                     length);
-            segments.forEach(segment -> verifyAppends(header.key(), segment, bytes, position));
+            segments.forEach(segment -> verifyAppends(copy, segment, bytes, position));
             return Optional.of(bytes.retain());
         }
     }
 
-    private static void verifySize(LogHeader header, ObjectContent content) {
+    private static void verifySize(LogHeader header, LogKey copy, ObjectContent content) {
         if (content.objectSize() != header.sizeBytes()) {
             throw new CorruptObjectException(
-                    header.key(), "size is %d bytes, expected %d".formatted(content.objectSize(), header.sizeBytes()));
+                    copy, "size is %d bytes, expected %d".formatted(content.objectSize(), header.sizeBytes()));
         }
     }
 

@@ -108,7 +108,7 @@ public final class KeyClassifier {
     private Predicate<SystemChunkKey> loadSealMatcher(long epoch) {
         Optional<EpochRecord> successor = readSuccessorRecord(store, epoch);
         if (successor.isPresent()) {
-            return successor.get().getPermanentSeals()::contains;
+            return successor.get()::isPermanent;
         }
         boolean repaired = rows.isQuarantined(new EpochKey(store.containerId(), epoch + 1));
         return _ -> !repaired;

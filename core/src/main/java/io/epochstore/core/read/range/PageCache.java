@@ -9,6 +9,7 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -212,6 +213,12 @@ final class PageCache {
                 }
             }
             return delegate.read(key, range);
+        }
+
+        /** Bypasses the cache, so that the caller can cancel the request. */
+        @Override
+        public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
+            return delegate.readAsync(key, range, scheduler);
         }
 
         /** Evicts the pages of this view, as after a response that failed its verification. */

@@ -4,7 +4,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.UnreadableRangeException;
 import io.epochstore.core.format.log.LogChunk;
-import io.epochstore.core.format.log.LogReader;
+import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.CommittedState;
@@ -26,7 +26,7 @@ final class SegmentSource implements ReadSource {
     private final EpochContext context;
     private final CommittedState state;
     private final ExtentResolver extentResolver;
-    private final LogReader logReader;
+    private final LogQuorum logReader;
     private final PageCache.View pages;
 
     SegmentSource(EpochContext context, CommittedState state, PageCache.View pages) {
@@ -35,7 +35,7 @@ final class SegmentSource implements ReadSource {
         this.context = context;
         this.state = state;
         this.extentResolver = new ExtentResolver(new ExtentReader(store, context.getScheduler()));
-        this.logReader = new LogReader(store);
+        this.logReader = new LogQuorum(store, context.getScheduler());
     }
 
     @Override
@@ -129,7 +129,8 @@ final class SegmentSource implements ReadSource {
     private ByteBuf readLog(LiveChunk chunk, SegmentOperations operations, long offset, int length) {
         try {
             return logReader
-                    .readPayload(chunk.getHeader(), operations, offset, length)
+                    .readPayload(
+                            operations, context.listLogCopies(chunk.getHeader().key()), offset, length)
                     .orElseThrow(chunk::newMissingException);
         } catch (CorruptObjectException failure) {
             throw UnreadableRangeException.withDefaultRange(

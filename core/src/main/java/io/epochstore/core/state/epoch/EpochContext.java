@@ -2,15 +2,18 @@ package io.epochstore.core.state.epoch;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,7 +35,7 @@ public record EpochContext(
         Scheduler uncancellableScheduler,
         ContainerStore store,
         DamageRegistry damage,
-        long epoch,
+        JournalWriter journal,
         SerialExecutor executor,
         ByteBufAllocator allocator,
         Consumer<Throwable> failureHandler) {
@@ -40,6 +43,15 @@ public record EpochContext(
     public static final Duration DAMAGE_POLL_INTERVAL = Duration.ofMillis(500);
 
     private static final Logger LOG = LoggerFactory.getLogger(EpochContext.class);
+
+    public long epoch() {
+        return journal.getFirstVersion().epoch();
+    }
+
+    /** Returns the copies of a log slot that has been live in this epoch. */
+    public List<LogKey> listLogCopies(LogKey slot) {
+        return journal.getFirstVersion().listLogCopies(slot);
+    }
 
     public Scheduler getScheduler() {
         return environment.scheduler();
@@ -60,14 +72,15 @@ public record EpochContext(
         Futures.addCallback(future, result -> executor.execute(() -> onResult.accept(result)), failureHandler);
     }
 
-    /** Blocks until a GET gets an answer, and throws {@link FencedException} if the next epoch exists. */
+    /** Blocks until a GET gets an answer and the claim is confirmed, and throws {@link FencedException} if the next epoch exists. */
     public void throwIfSuperseded() {
         retryUntilReadable(
                 () -> {
-                    store.throwIfSuperseded(epoch);
-                    return epoch;
+                    store.throwIfSuperseded(epoch());
+                    return epoch();
                 },
                 _ -> {});
+        getScheduler().await(journal.whenClaimConfirmed());
     }
 
     /**
@@ -80,7 +93,7 @@ public record EpochContext(
 
     /** See {@link ContainerStore#rereadAsOwner}. A failure is recorded in {@link #damage}. */
     public <T> T rereadOnFailure(Supplier<T> read) {
-        return store.rereadAsOwner(epoch, read);
+        return store.rereadAsOwner(epoch(), read);
     }
 
     /**
@@ -128,6 +141,6 @@ public record EpochContext(
         }
         return new ContainerException(
                 ErrorCode.NOT_OWNER,
-                "epoch " + epoch + " of container " + store.containerId() + " has stopped: " + cause);
+                "epoch " + epoch() + " of container " + store.containerId() + " has stopped: " + cause);
     }
 }

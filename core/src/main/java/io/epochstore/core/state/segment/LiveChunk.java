@@ -51,6 +51,10 @@ public final class LiveChunk {
         return CorruptObjectException.forMissingObject(header.key(), "it is part of the live log");
     }
 
+    public StoredLogHeader toStoredHeader() {
+        return new StoredLogHeader(header, storeTimeMillis);
+    }
+
     public LogHeader getHeader() {
         return header;
     }

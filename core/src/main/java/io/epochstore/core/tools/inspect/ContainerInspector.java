@@ -41,7 +41,7 @@ public final class ContainerInspector {
 
         /** Returns the first free journal slot. */
         public JournalKey getJournalEnd() {
-            return new JournalKey(journal.containerId(), journal.epoch(), journal.offset() + 1);
+            return journal.getJournalKey(journal.offset() + 1);
         }
 
         /** Returns the first free log slot. */
@@ -49,7 +49,7 @@ public final class ContainerInspector {
             long chunkCount = liveLog.stream()
                     .filter(chunk -> chunk.getHeader().key().epoch() == journal.epoch())
                     .count();
-            return new LogKey(journal.containerId(), journal.epoch(), journal.logStart() + chunkCount);
+            return journal.listLogCopies(journal.logStart() + chunkCount).getFirst();
         }
 
         Snapshot toSnapshot() {

@@ -63,7 +63,9 @@ final class JournalSalvage {
         slots = SurvivingSlots.listJournal(context, epoch);
         endOffset = sealJournal();
         state = findLatestSnapshot()
-                .or(() -> context.readEpochRecord(epoch).map(EpochRecord::snapshot))
+                .or(() -> context.readEpochRecord(epoch)
+                        .filter(found -> !context.isDamaged(found.getKey()))
+                        .map(EpochRecord::snapshot))
                 .orElseGet(this::reconstructFirstVersion);
         LongStream.range(state.offset() + 1, endOffset).forEach(this::replaySlot);
     }
@@ -193,7 +195,8 @@ final class JournalSalvage {
         return log.getStoredOffsets().headSet(logEnd).stream()
                 .filter(offset -> log.isWritten(offset) && offset >= logEnd - LogSalvage.MAX_LIVE_SLOTS)
                 .findFirst()
-                .map(offset -> new LogRange(fencedEpoch, offset, logEnd));
+                .map(offset -> new LogRange(
+                        fencedEpoch, offset, logEnd, Lists.transform(log.listCopies(offset), ChunkKey::bucket)));
     }
 
     private void replaySlot(long offset) {
@@ -213,6 +216,7 @@ final class JournalSalvage {
 
     private void replayEdit(JournalEdit edit, long timeMillis) {
         switch (edit) {
+            case JournalEdit.ConfirmClaim _ -> {}
             case JournalEdit.AddIntent _, JournalEdit.PublishIntent _ -> tryApplyEdit(edit, timeMillis);
             case JournalEdit.AbandonIntent(ChunkKey key) -> {
                 removedRanges.add(new GarbageRange(key, 1, 0, timeMillis));

@@ -62,10 +62,10 @@ final class LogSalvage {
         endOffset = exact ? firstSeal : lastSeal;
         slots.getSeals().subSet(firstSeal, lastSeal + 1).stream()
                 .filter(offset -> offset != endOffset && offset >= slots.getProvenOffset())
-                .forEach(offset -> additionalSeals.add(slots.getKey(offset)));
+                .forEach(offset -> additionalSeals.addAll(slots.listSealCopies(offset)));
         for (LogRange range : state.inheritedLog()) {
             addEntries(
-                    SurvivingSlots.listLog(context, range.epoch()),
+                    SurvivingSlots.listLog(context, range.epoch(), range.buckets()),
                     range.startOffset(),
                     range.endOffset(),
                     journal.isLogStartExact(range.epoch()));

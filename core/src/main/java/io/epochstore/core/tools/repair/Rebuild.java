@@ -14,6 +14,7 @@ import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.log.SegmentOperations;
@@ -41,7 +42,8 @@ final class Rebuild {
     private static final long MAX_SERIALS_PER_EPOCH = 1L << 26;
 
     /** What {@link Takeover#claimRebuilt} commits. */
-    record Result(long journalEnd, long logEnd, JournalState snapshot, RepairReport report) {}
+    record Result(
+            long journalEnd, long logEnd, JournalState snapshot, List<SystemChunkKey> seals, RepairReport report) {}
 
     private final RepairContext context;
     private final RepairOptions options;
@@ -109,11 +111,13 @@ final class Rebuild {
                 List.of(),
                 0,
                 List.of(),
-                journal.getState().garbage());
+                journal.getState().garbage(),
+                journal.getState().placement().chooseNext(context.getStore(), fencedEpoch + 1));
         return new Result(
                 journal.getEndOffset(),
                 log.getEndOffset(),
                 snapshot,
+                SlotDisposal.listPermanentSeals(journal, log),
                 buildReport(extents.getLosses(), quarantined, released));
     }
 

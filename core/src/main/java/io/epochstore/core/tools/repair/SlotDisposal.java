@@ -8,11 +8,10 @@ import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.recovery.EpochRecord;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -27,16 +26,25 @@ final class SlotDisposal {
         this.disposal = disposal;
     }
 
-    /** Discards the journal and log that the repair has absorbed, except their seals. */
-    void disposeOfLatestEpoch(JournalSalvage journal, LogSalvage log) {
-        Set<SystemChunkKey> seals = new LinkedHashSet<>(List.of(log.getSlots().getKey(log.getEndOffset())));
+    /** Returns the seals that the next epoch record names. */
+    static List<SystemChunkKey> listPermanentSeals(JournalSalvage journal, LogSalvage log) {
+        List<SystemChunkKey> seals = new ArrayList<>();
         LongStream.range(0, JournalState.SEAL_COUNT)
                 .forEach(index -> seals.add(journal.getSlots().getKey(journal.getEndOffset() + index)));
+        seals.addAll(log.getSlots().listSealCopies(log.getEndOffset()));
+        return seals;
+    }
+
+    /** Discards the journal and log that the repair has absorbed, except their permanent slots. */
+    void disposeOfLatestEpoch(JournalSalvage journal, LogSalvage log) {
+        List<SystemChunkKey> seals = listPermanentSeals(journal, log);
+        SystemChunkKey firstSlot = journal.getSlots().getKey(JournalState.FIRST_SLOT);
         seals.forEach(this::acceptDamagedSeal);
         log.getAdditionalSeals().forEach(key -> disposal.keepPermanently(key, "it may fence the log's owner"));
         Stream.of(journal.getSlots(), log.getSlots())
-                .flatMap(slots -> slots.getStoredOffsets().stream().map(slots::getKey))
-                .filter(key -> !seals.contains(key))
+                .flatMap(
+                        slots -> slots.getStoredOffsets().stream().flatMap(offset -> slots.listCopies(offset).stream()))
+                .filter(key -> !seals.contains(key) && !key.equals(firstSlot))
                 .forEach(disposal::discardObject);
         log.getHeaders().forEach(header -> disposal.discardObject(header.key()));
     }
@@ -61,13 +69,13 @@ final class SlotDisposal {
                 epochs.stream(),
                 context.mapInParallel(epochs, epoch -> context.readEpochRecord(epoch + 1)).stream(),
                 (epoch, successor) -> successor.ifPresentOrElse(
-                        found -> disposeOfSlots(requireNonNull(slotsByEpoch.get(epoch)), found.getPermanentSeals()),
+                        found -> disposeOfSlots(requireNonNull(slotsByEpoch.get(epoch)), found),
                         () -> acceptLostSuccessor(epoch)));
     }
 
-    private void disposeOfSlots(List<SystemChunkKey> slots, List<SystemChunkKey> seals) {
-        slots.stream().filter(key -> !seals.contains(key)).forEach(disposal::discardObject);
-        for (SystemChunkKey seal : seals) {
+    private void disposeOfSlots(List<SystemChunkKey> slots, EpochRecord successor) {
+        slots.stream().filter(key -> !successor.isPermanent(key)).forEach(disposal::discardObject);
+        for (SystemChunkKey seal : successor.getPermanentSeals()) {
             if (acceptDamagedSeal(seal) && seal instanceof LogKey) {
                 context.listSiblingKeys(seal, (key, _) -> {
                     if (((LogKey) key).offset() > seal.offset()) {
@@ -93,10 +101,10 @@ final class SlotDisposal {
         for (SurvivingSlots<?> slots :
                 List.of(SurvivingSlots.listJournal(context, epoch), SurvivingSlots.listLog(context, epoch))) {
             slots.readSlots(slots.getStoredOffsets());
-            slots.getSeals()
-                    .tailSet(slots.getProvenOffset())
-                    .forEach(offset -> disposal.keepPermanently(
-                            slots.getKey(offset), "the lost " + successor + " may name it as a seal"));
+            slots.getSeals().tailSet(slots.getProvenOffset()).stream()
+                    .flatMap(offset -> slots.listSealCopies(offset).stream())
+                    .forEach(
+                            seal -> disposal.keepPermanently(seal, "the lost " + successor + " may name it as a seal"));
         }
     }
 

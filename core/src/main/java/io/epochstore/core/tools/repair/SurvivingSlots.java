@@ -1,5 +1,6 @@
 package io.epochstore.core.tools.repair;
 
+import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -8,18 +9,21 @@ import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.layout.SlotWriter;
 import io.epochstore.core.format.layout.SystemChunkKey;
-import io.epochstore.core.format.log.LogReader;
+import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.core.format.log.StoredLogHeader;
-import io.epochstore.objectstore.CreateResult;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
@@ -30,8 +34,8 @@ import java.util.stream.LongStream;
 final class SurvivingSlots<T> {
     private final RepairContext context;
     private final ContainerStore store;
-    private final SystemChunkKey firstKey;
-    private final LongFunction<Slot<T>> reader;
+    private final SlotAccess<T> access;
+    private final Map<Long, List<? extends SystemChunkKey>> sealCopies = new ConcurrentHashMap<>();
     private final NavigableMap<Long, Long> sizesByOffset = new ConcurrentSkipListMap<>();
     private final NavigableMap<Long, T> contents = new ConcurrentSkipListMap<>();
     private final NavigableSet<Long> seals = new ConcurrentSkipListSet<>();
@@ -42,36 +46,81 @@ final class SurvivingSlots<T> {
     private final AtomicLong provenOffset = new AtomicLong();
     private volatile boolean sealedByOwner;
 
-    private SurvivingSlots(RepairContext context, SystemChunkKey firstKey, LongFunction<Slot<T>> reader) {
+    /** What a slot holds, and which of its copies were seen to hold that. */
+    private record Observed<T>(Slot<T> slot, List<? extends SystemChunkKey> copies) {}
+
+    /** What differs between a journal and a log. {@code seal} creates the given seal, or else reads the slot. */
+    private record SlotAccess<T>(
+            LongFunction<List<? extends SystemChunkKey>> listCopies,
+            LongFunction<Observed<T>> read,
+            BiFunction<Long, byte[], Observed<T>> seal) {}
+
+    private SurvivingSlots(RepairContext context, SlotAccess<T> access) {
         this.context = context;
         this.store = context.getStore();
-        this.firstKey = firstKey;
-        this.reader = reader;
-        context.listSiblingKeys(
-                firstKey, (key, sizeBytes) -> sizesByOffset.put(((SystemChunkKey) key).offset(), sizeBytes));
+        this.access = access;
+        context.listSiblingKeys(getKey(0), (key, sizeBytes) -> {
+            if (key instanceof SystemChunkKey slot && listCopies(slot.offset()).contains(slot)) {
+                sizesByOffset.merge(slot.offset(), sizeBytes, Math::max);
+            }
+        });
         context.getDamage().forEach((key, failure) -> {
             if (failure.isMissing()
                     && key instanceof SystemChunkKey slot
-                    && slot.withOffset(0).equals(firstKey)) {
+                    && listCopies(slot.offset()).contains(slot)) {
                 provenOffset.accumulateAndGet(slot.offset() + 1, Math::max);
             }
         });
     }
 
     static SurvivingSlots<JournalRecord> listJournal(RepairContext context, long epoch) {
-        LongFunction<JournalKey> keys = offset -> new JournalKey(context.getContainerId(), epoch, offset);
+        ContainerStore store = context.getStore();
+        EpochPlacement placement = PlacementSalvage.findPlacement(context, epoch);
+        LongFunction<JournalKey> keys = offset -> placement.getJournalKey(store.containerId(), epoch, offset);
+        LongFunction<Slot<JournalRecord>> read = offset -> JournalRecord.readSlot(store, keys.apply(offset));
         return new SurvivingSlots<>(
-                context, keys.apply(0), offset -> JournalRecord.readSlot(context.getStore(), keys.apply(offset)));
+                context,
+                new SlotAccess<>(
+                        offset -> List.of(keys.apply(offset)),
+                        offset -> new Observed<>(read.apply(offset), List.of(keys.apply(offset))),
+                        (offset, seal) -> new Observed<>(
+                                SlotWriter.sealSlot(store, keys.apply(offset), seal, () -> read.apply(offset)),
+                                List.of(keys.apply(offset)))));
     }
 
     static SurvivingSlots<StoredLogHeader> listLog(RepairContext context, long epoch) {
-        LongFunction<LogKey> keys = offset -> new LogKey(context.getContainerId(), epoch, offset);
-        return new SurvivingSlots<>(
-                context, keys.apply(0), offset -> new LogReader(context.getStore()).readSlot(keys.apply(offset)));
+        return listLog(
+                context, epoch, PlacementSalvage.findPlacement(context, epoch).logBuckets());
     }
 
+    static SurvivingSlots<StoredLogHeader> listLog(RepairContext context, long epoch, List<Integer> buckets) {
+        var quorum = new LogQuorum(context.getStore(), context.getEnvironment().scheduler());
+        LongFunction<List<LogKey>> copies =
+                offset -> new LogKey(context.getContainerId(), epoch, offset).listCopies(buckets);
+        return new SurvivingSlots<>(
+                context,
+                new SlotAccess<>(
+                        copies::apply,
+                        offset -> toObserved(quorum.readCommittedSlot(copies.apply(offset))),
+                        (offset, seal) -> toObserved(quorum.sealSlot(copies.apply(offset), seal))));
+    }
+
+    private static Observed<StoredLogHeader> toObserved(LogQuorum.Observation observation) {
+        return new Observed<>(observation.slot(), observation.copies());
+    }
+
+    /** Returns the first copy of a slot. */
     SystemChunkKey getKey(long offset) {
-        return firstKey.withOffset(offset);
+        return listCopies(offset).getFirst();
+    }
+
+    List<? extends SystemChunkKey> listCopies(long offset) {
+        return access.listCopies().apply(offset);
+    }
+
+    /** Returns the copies that seal {@code offset}, or all copies if that seal is corrupt or only assumed. */
+    List<? extends SystemChunkKey> listSealCopies(long offset) {
+        return sealCopies.getOrDefault(offset, listCopies(offset));
     }
 
     /** Returns the slots that were listed, or have been found or sealed since. */
@@ -126,7 +175,7 @@ final class SurvivingSlots<T> {
         if (!isOccupied(offset)) {
             if (context.isDryRun()) {
                 readSlot(offset, /* committed= */ false);
-            } else if (store.createObject(getKey(offset), encodeSeal(offset)) == CreateResult.ALREADY_EXISTS) {
+            } else if (!trySealOrRead(offset)) {
                 readSlot(offset, /* committed= */ true);
                 if (!isOccupied(offset)) {
                     throw new FencedException(getKey(offset), "the slot was deleted after a create found it present");
@@ -140,6 +189,16 @@ final class SurvivingSlots<T> {
         return seals.contains(offset);
     }
 
+    /** Returns false if the slot is occupied but unreadable. */
+    private boolean trySealOrRead(long offset) {
+        try {
+            recordSlot(offset, access.seal().apply(offset, encodeSeal(offset)));
+            return true;
+        } catch (CorruptObjectException _) {
+            return false;
+        }
+    }
+
     private boolean isOccupied(long offset) {
         return isWritten(offset) || seals.contains(offset);
     }
@@ -150,11 +209,11 @@ final class SurvivingSlots<T> {
         }
         try {
             recordSlot(offset, store.rereadOnFailure(() -> {
-                Slot<T> slot = reader.apply(offset);
-                if (slot instanceof Slot.Absent && (committed || sizesByOffset.containsKey(offset))) {
+                Observed<T> observed = access.read().apply(offset);
+                if (observed.slot() instanceof Slot.Absent && (committed || sizesByOffset.containsKey(offset))) {
                     throw newMissingException(offset);
                 }
-                return slot;
+                return observed;
             }));
         } catch (CorruptObjectException failure) {
             if (!failure.isMissing()) {
@@ -166,11 +225,12 @@ final class SurvivingSlots<T> {
         }
     }
 
-    private void recordSlot(long offset, Slot<T> slot) {
-        switch (slot) {
+    private void recordSlot(long offset, Observed<T> observed) {
+        switch (observed.slot()) {
             case Slot.Absent<T> _ -> {}
             case Slot.Sealed<T>(long committedOffset) -> {
                 seals.add(offset);
+                sealCopies.put(offset, observed.copies());
                 if (committedOffset > 0) {
                     sealedByOwner = true;
                 }

@@ -9,7 +9,7 @@ import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.UnreadableRangeException;
 import io.epochstore.core.format.log.LogChunk;
 import io.epochstore.core.format.log.LogHeader;
-import io.epochstore.core.format.log.LogReader;
+import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.TimeIndex;
@@ -78,9 +78,11 @@ final class LogContents implements AutoCloseable {
 
     private void loadInheritedChunk(LiveChunk chunk) {
         LogHeader header = chunk.getHeader();
-        var reader = new LogReader(context.store());
+        var reader = new LogQuorum(context.store(), context.getScheduler());
         try {
-            addChunk(context.rereadOnFailure(() -> reader.readChunk(header).orElseThrow(chunk::newMissingException)));
+            addChunk(context.rereadOnFailure(
+                    () -> reader.readChunk(header, context.listLogCopies(header.key()), context::throwIfSuperseded)
+                            .orElseThrow(chunk::newMissingException)));
         } catch (CorruptObjectException failure) {
             var content = new LogChunk(header, readUnverified(header));
             addChunk(content);

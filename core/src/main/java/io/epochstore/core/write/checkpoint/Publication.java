@@ -40,7 +40,10 @@ final class Publication implements Transaction {
         }
         LogKey first = log.getFirst().getHeader().key();
         checkState(
-                first.equals(getLogStart()), "checkpoint starts at %s, but the live log at %s", first, getLogStart());
+                first.equals(getLogStart().inBucket(first.bucket())),
+                "checkpoint starts at %s, but the live log at %s",
+                first,
+                getLogStart());
         ChangedRows.writeRows(new Snapshot(base.metadata(), log), tables);
         LogKey last = log.getLast().getHeader().key();
         edits.add(new JournalEdit.AdvanceLog(last.epoch(), last.offset() + 1, LiveChunk.sumSizeBytes(log)));

@@ -49,7 +49,7 @@ public final class VersionSet {
         this.tableStore = tableStore;
         this.state = state;
         this.onNewVersion = onNewVersion;
-        this.journal = new JournalWriter(context.store(), context.environment(), initial);
+        this.journal = context.journal();
         this.current =
                 new Current(new DurableVersion(initial, state.getSnapshot().tables()), new CompletableFuture<>());
     }

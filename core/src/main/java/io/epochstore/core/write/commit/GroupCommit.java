@@ -90,12 +90,8 @@ public final class GroupCommit implements EpochLog.Source {
         this.listener = listener;
         this.stallTimer = new OneShotTimer(context.executor(), this::detachOpenPayloads);
         this.schedule = nodeSchedule.createEntry(context.executor(), this::writeIfSlotAvailable);
-        this.writer = new EpochLog(
-                context.store(),
-                new LogKey(context.store().containerId(), context.epoch(), 0),
-                context.getScheduler(),
-                context.executor(),
-                this);
+        this.writer =
+                new EpochLog(context.store(), context.journal(), context.getScheduler(), context.executor(), this);
     }
 
     /** Returns the lowest uncommitted log slot. Thread-safe. */
@@ -117,6 +113,10 @@ public final class GroupCommit implements EpochLog.Source {
     /** Returns the log slot that an operation added now will have. */
     public LogKey getOpenSlot() {
         return writer.getNextSlot();
+    }
+
+    public EpochLog getEpochLog() {
+        return writer;
     }
 
     private boolean hasOpenChunk() {

@@ -40,14 +40,21 @@ class JournalTest {
     private static final PackKey PACK = new PackKey(0, 1, 0);
 
     @Test
-    void takeoverMarksIntentsJournalAndFencedSlotsButNotTheSeals() {
+    void takeoverMarksIntentsJournalAndFencedSlotsButNoPermanentSlot() {
         JournalState next = applyEdits(INITIAL, new AddIntent(PACK))
-                .startNextEpoch(new SealPosition(2, 4), new SealPosition(4, 6), 0);
+                .startNextEpoch(
+                        new EpochEnd(
+                                4,
+                                5,
+                                7,
+                                List.of(new JournalKey(0, 1, 2), new JournalKey(0, 1, 3), new LogKey(0, 1, 4)),
+                                List.of()),
+                        EpochPlacement.HASHED,
+                        0);
         assertThat(next.intents()).isEmpty();
         assertThat(next.inheritedLog()).containsExactly(new LogRange(1, 0, 4));
         assertThat(listMarkedKeys(next))
-                .containsExactly(
-                        "c0/E1/pack/O0", "c0/E1/journal/O1", "c0/E1/journal/O4", "c0/E1/log/O5", "c0/E1/log/O6");
+                .containsExactly("c0/E1/pack/O0", "c0/E1/journal/O4", "c0/E1/log/O5", "c0/E1/log/O6");
     }
 
     @Property
@@ -172,9 +179,14 @@ class JournalTest {
 
     /** Returns a state that inherits four log chunks from each of two epochs. */
     private static JournalState createThirdEpoch() {
-        var journalSeal = new SealPosition(1, 1);
-        var logSeal = new SealPosition(4, 4);
-        return INITIAL.startNextEpoch(journalSeal, logSeal, 0).startNextEpoch(journalSeal, logSeal, 0);
+        JournalState state = INITIAL;
+        while (state.epoch() < 3) {
+            state = state.startNextEpoch(
+                    new EpochEnd(4, 1, 5, List.of(new LogKey(0, state.epoch(), 4)), List.of()),
+                    EpochPlacement.HASHED,
+                    0);
+        }
+        return state;
     }
 
     private static TableChunkDescriptor describeTable(TableKey key, int level) {

@@ -2,6 +2,8 @@ package io.epochstore.core.format.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.FencedException;
@@ -34,24 +36,28 @@ class EpochLogTest {
                     ? new StoreFault.Delay(Duration.ofSeconds(1))
                     : new StoreFault.None());
             SerialExecutor executor = environment.scheduler().newSerialExecutor();
-            var writer =
-                    new EpochLog(store, new LogKey(0, 1, 0), environment.scheduler(), executor, new EpochLog.Source() {
-                        @Override
-                        public LogChunk takeChunk(LogKey slot, long committedOffset) {
-                            return new LogBatch().assembleChunk(store.clusterId(), slot, committedOffset, 0, allocator);
-                        }
+            var journal = new JournalWriter(store, environment, JournalState.createInitial(0));
+            journal.confirmClaim(new UUID(3, 4));
+            environment.scheduler().await(journal.whenClaimConfirmed());
+            var writer = new EpochLog(store, journal, environment.scheduler(), executor, new EpochLog.Source() {
+                @Override
+                public LogChunk takeChunk(LogKey slot, long committedOffset) {
+                    return new LogBatch().assembleChunk(store.clusterId(), slot, committedOffset, 0, allocator);
+                }
 
-                        @Override
-                        public void onCommitted(LogChunk chunk) {
-                            committedOffsets.add(chunk.header().key().offset());
-                            chunk.close();
-                        }
+                @Override
+                public void onCommitted(LogChunk chunk) {
+                    committedOffsets.add(chunk.header().key().offset());
+                    chunk.close();
+                }
 
-                        @Override
-                        public void onFailed(Throwable cause) {
-                            failures.add(cause);
-                        }
-                    });
+                @Override
+                public void onFailed(Throwable cause) {
+                    failures.add(cause);
+                }
+            });
+            executor.execute(writer::requestAppend);
+            environment.scheduler().sleep(Duration.ofSeconds(1));
             executor.execute(() -> {
                 for (int index = 0; index < Format.LOG_WINDOW; index++) {
                     writer.requestAppend();
@@ -59,7 +65,7 @@ class EpochLogTest {
             });
             environment.scheduler().sleep(Duration.ofSeconds(10));
             writer.requestAppend();
-            assertThat(writer.getNextSlot().offset()).isEqualTo(Format.LOG_WINDOW);
+            assertThat(writer.getNextSlot().offset()).isEqualTo(1 + Format.LOG_WINDOW);
         });
         assertThat(committedOffsets).containsExactly(0L, 1L, 2L, 3L, 4L);
         assertThat(failures).singleElement().isInstanceOf(FencedException.class);

@@ -3,13 +3,16 @@ package io.epochstore.verifier.check;
 import io.epochstore.verifier.history.Call;
 import io.epochstore.verifier.history.Result;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * After all segments are deleted and collected, no pack or segment chunk remains, and each fenced epoch has its record
- * and exactly its seals: one log slot and two consecutive journal slots.
+ * and first journal slot. If it was sealed, and not handed off, it also has exactly its seals: two consecutive journal
+ * slots, and one log slot in at most two buckets.
  * A listing cannot tell whether a table chunk is referenced.
  */
 final class GarbageIsDeleted implements Guarantee {
@@ -37,19 +40,27 @@ final class GarbageIsDeleted implements Guarantee {
             violations.accept("the predecessor of " + key + " is missing");
         }
         String epochPrefix = "%s/E%s/".formatted(epochRecord.group(1), fencedEpoch);
-        checkSeals(epochPrefix + "log/", 1, keys, violations);
-        checkSeals(epochPrefix + "journal/", 2, keys, violations);
+        List<Long> log = listSlots(epochPrefix + "log/", keys);
+        List<Long> journal = listSlots(epochPrefix + "journal/", keys);
+        long lastSlot = journal.isEmpty() ? 0 : journal.getLast();
+        List<Long> expectedJournal = log.isEmpty()
+                ? List.of(1L)
+                : Stream.of(1L, lastSlot - 1, lastSlot).distinct().toList();
+        // An owner whose first journal slot is sealed has written no log slot.
+        boolean lacksSeal = lastSlot <= 2 && !log.isEmpty() && log.getFirst() > 0;
+        if (lacksSeal || log.size() > 2 || Set.copyOf(log).size() > 1 || !journal.equals(expectedJournal)) {
+            violations.accept(
+                    "expected only permanent slots under %s, but found the log slots %s and the journal slots %s"
+                            .formatted(epochPrefix, log, journal));
+        }
     }
 
-    private static void checkSeals(String prefix, int sealCount, List<String> keys, Consumer<String> violations) {
-        List<Long> slots = keys.stream()
+    private static List<Long> listSlots(String prefix, List<String> keys) {
+        return keys.stream()
                 .filter(key -> key.startsWith(prefix))
-                .map(key -> Long.valueOf(key.substring(prefix.length() + "O".length())))
+                .map(key -> Long.valueOf(
+                        key.substring(prefix.length() + "O".length()).replaceFirst("\\.b\\d+$", "")))
                 .sorted()
                 .toList();
-        if (slots.size() != sealCount || slots.getLast() - slots.getFirst() != sealCount - 1) {
-            violations.accept("expected only %d consecutive seals under %s, but found the slots %s"
-                    .formatted(sealCount, prefix, slots));
-        }
     }
 }

@@ -36,8 +36,8 @@ class CheckReportTest {
     private static final long SECOND_MICROS = 1_000_000;
     private static final Result DONE = new Result.Done();
     private static final Result UNKNOWN = new Result.Unknown("");
-    private static final List<String> PERMANENT_KEYS =
-            List.of("c0/epoch/E2", "c0/epoch/E1", "c0/E1/log/O5", "c0/E1/journal/O2", "c0/E1/journal/O3");
+    private static final List<String> PERMANENT_KEYS = List.of(
+            "c0/epoch/E2", "c0/epoch/E1", "c0/E1/journal/O1", "c0/E1/log/O5", "c0/E1/journal/O2", "c0/E1/journal/O3");
 
     private final List<Call> calls = new ArrayList<>();
     private long timeMicros;
@@ -318,6 +318,7 @@ class CheckReportTest {
         "c0/E1/log/O5",
         "c0/E1/journal/O3",
         "c0/E1/journal/O4",
+        "c0/E1/journal/O1",
         "c0/epoch/E1"
     })
     void detectsLeakedOrMissingObject(String key) {

@@ -1,0 +1,161 @@
+package io.epochstore.core.container;
+
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.HandoffGrant;
+import io.epochstore.core.api.HandoffOffer;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.journal.JournalWriter;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.log.EpochLog;
+import io.epochstore.core.format.metadata.Counter;
+import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.recovery.Handoff;
+import io.epochstore.core.recovery.RecoveredState;
+import io.epochstore.core.recovery.Takeover;
+import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The steps by which one epoch follows another: a takeover, or either side of a handoff. Each runs as a task of the new
+ * epoch's scope, after the previous step. Confined to the container's executor.
+ */
+final class EpochTransition {
+    /** Bounds the warm-up, so that its cost does not depend on the number of segments or writers. */
+    private static final int WARM_UP_ROW_COUNT = 4096;
+
+    private final String nodeId;
+    private final EpochScope scope;
+    private final Environment environment;
+    private final Scheduler tasks;
+    private final Takeover takeover;
+    private CompletableFuture<?> latestStep = CompletableFuture.completedFuture(null);
+
+    /** A claimed epoch, whose {@code journal} has committed its first slot. */
+    record Claim(RecoveredState state, JournalWriter journal, UUID attemptId, ContainerStatus.TakeoverCost cost) {}
+
+    /** What an owner has committed, once it has stopped for good and has no slot in flight. */
+    record StoppedEpoch(RecoveredState state, EpochLog log) {}
+
+    EpochTransition(NodeResources node, int containerId, long loadBytesPerSecond) {
+        nodeId = node.nodeId();
+        scope = new EpochScope(node, containerId, loadBytesPerSecond);
+        environment = scope.getEnvironment();
+        tasks = environment.scheduler();
+        takeover = scope.getTakeover();
+    }
+
+    EpochScope getScope() {
+        return scope;
+    }
+
+    CompletableFuture<Void> prefetchState(TakeoverHint hint) {
+        return forkStep("prefetch", () -> {
+                    List<CompletableFuture<Void>> warmUps = new ArrayList<>();
+                    takeover.prefetch(hint, journal -> warmUps.add(warmUpTables(journal)));
+                    return warmUps.toArray(CompletableFuture<?>[]::new);
+                })
+                .thenCompose(CompletableFuture::allOf);
+    }
+
+    /** Completes only when the bucket of the record after {@code epoch} answers, so that no owner stops while it is down. */
+    CompletableFuture<HandoffOffer> createOffer(long epoch) {
+        return forkStep("offer", () -> {
+            if (scope.getStore().buckets().getRecord().getBucketCount() > 1) {
+                try {
+                    var _ = scope.getStore().isSuperseded(epoch);
+                } catch (CorruptObjectException _) {
+                    // A refused read is an answer too.
+                }
+            }
+            return takeover.createOffer(nodeId);
+        });
+    }
+
+    CompletableFuture<Claim> claimEpoch(TakeoverHint hint) {
+        return forkClaim(() -> takeover.claim(nodeId, hint));
+    }
+
+    CompletableFuture<Claim> acceptGrant(HandoffGrant grant) {
+        return forkClaim(() -> takeover.acceptGrant(nodeId, grant));
+    }
+
+    /** Creates the epoch after {@code stopped} for the instance that made {@code offer}. */
+    CompletableFuture<HandoffGrant> grantEpoch(StoppedEpoch stopped, HandoffOffer offer) {
+        return tasks.fork(
+                "grant-epoch",
+                () -> Handoff.grantNextEpoch(
+                        scope.getStore(), environment.clock(), offer, stopped.state(), stopped.log()));
+    }
+
+    /** Seals {@code stopped} for a successor that is not yet known. */
+    CompletableFuture<Void> sealEpoch(StoppedEpoch stopped) {
+        return tasks.forkAction(
+                "seal-epoch",
+                () -> Handoff.sealOwnEpoch(
+                        scope.getStore(),
+                        tasks,
+                        stopped.state().journal(),
+                        stopped.log().getCommittedOffset()));
+    }
+
+    /**
+     * Loads the table blocks that the first appends will need into the block cache. Never fails: a live owner may have
+     * collected a chunk, and a request that needs a damaged block reports the error itself.
+     */
+    private CompletableFuture<Void> warmUpTables(JournalState journal) {
+        MetadataView tables = scope.openTables(journal);
+        return CompletableFuture.allOf(
+                        tasks.fork("warm-up", () -> tables.getCounter(Counter.NEXT_SERIAL)),
+                        tasks.fork(
+                                "warm-up",
+                                () -> tables.scanSegments(0)
+                                        .limit(WARM_UP_ROW_COUNT)
+                                        .count()),
+                        tasks.fork(
+                                "warm-up",
+                                () -> tables.scanAllWriters(new WriterKey(0, new UUID(0, 0)))
+                                        .limit(WARM_UP_ROW_COUNT)
+                                        .count()))
+                .exceptionally(_ -> null);
+    }
+
+    private CompletableFuture<Claim> forkClaim(Supplier<RecoveredState> claim) {
+        long startNanos = environment.clock().nanoTime();
+        return forkStep("takeover", () -> {
+            RecoveredState state = claim.get();
+            var cost = new ContainerStatus.TakeoverCost(
+                    Duration.ofNanos(environment.clock().nanoTime() - startNanos),
+                    takeover.getSealDuration(),
+                    takeover.getClaimDuration(),
+                    scope.getRequestCount(),
+                    scope.getListRequestCount());
+            var journal = new JournalWriter(scope.getStore(), environment, state.journal());
+            journal.confirmClaim(takeover.getAttemptId());
+            var _ = RequestClass.APPEND.call(() -> warmUpTables(state.journal()));
+
+            tasks.await(journal.whenClaimConfirmed());
+            return new Claim(state, journal, takeover.getAttemptId(), cost);
+        });
+    }
+
+    /** Runs {@code step} after the previous one, because a {@link Takeover} serves one task at a time. */
+    private <T> CompletableFuture<T> forkStep(String name, Supplier<T> step) {
+        CompletableFuture<?> previous = latestStep;
+        CompletableFuture<T> result = tasks.fork(name, () -> {
+            tasks.awaitCompletion(previous);
+            return RequestClass.TAKEOVER.call(step);
+        });
+        // The result itself would keep the inherited log headers on the heap for the whole epoch.
+        latestStep = result.thenRun(() -> {});
+        return result;
+    }
+}

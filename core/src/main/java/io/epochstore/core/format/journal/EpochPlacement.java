@@ -1,0 +1,104 @@
+package io.epochstore.core.format.journal;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.core.format.layout.BinaryReader;
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.objectstore.BucketLayout;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The buckets of one epoch's journal and log. Each is an index or {@link ChunkKey#HASHED}.
+ *
+ * @param bucketRecordNumber the bucket record that the epoch cites, which is never older than its predecessor's
+ * @param recordBucket the bucket of the epoch record. It holds journal slot 1, so that all claimants compete for one key
+ * @param journalBucket the bucket of the later journal slots
+ * @param logBuckets one or three; a log slot is stored when a majority of them hold it
+ */
+public record EpochPlacement(int bucketRecordNumber, int recordBucket, int journalBucket, List<Integer> logBuckets) {
+    /** The placement in formats 1 and 2, and in a cluster of one bucket. */
+    public static final EpochPlacement HASHED =
+            new EpochPlacement(0, ChunkKey.HASHED, ChunkKey.HASHED, List.of(ChunkKey.HASHED));
+
+    public EpochPlacement {
+        logBuckets = List.copyOf(logBuckets);
+        checkArgument(
+                logBuckets.size() == 1
+                        || (logBuckets.size() == 3 && Set.copyOf(logBuckets).size() == 3),
+                "logBuckets %s are not one or three distinct buckets",
+                logBuckets);
+    }
+
+    /**
+     * Chooses the buckets of {@code epoch}, which follows this placement's epoch. Blocks. Without log buckets, the log
+     * shares the journal's bucket, so that a failed bucket stops as few containers as possible.
+     */
+    public EpochPlacement chooseNext(ContainerStore store, long epoch) {
+        BucketRecord bucketRecord = store.buckets().requireRecord(bucketRecordNumber, store.objects());
+        int chunkBucket = store.buckets().chooseChunkBucket();
+        List<Integer> activeLogBuckets = bucketRecord.listActive(BucketRecord.Role.LOG);
+        return new EpochPlacement(
+                bucketRecord.number(),
+                locateRecord(store, epoch),
+                chunkBucket,
+                activeLogBuckets.isEmpty() ? List.of(chunkBucket) : activeLogBuckets);
+    }
+
+    /** Returns the {@link #recordBucket} that every claimant of {@code epoch} uses. */
+    public static int locateRecord(ContainerStore store, long epoch) {
+        return store.buckets().getFormatBucketCount() == 1
+                ? ChunkKey.HASHED
+                : store.buckets().locate(new EpochKey(store.containerId(), epoch).format());
+    }
+
+    /**
+     * Returns whether {@link #chooseNext} would cite a newer bucket record, or avoid an unhealthy bucket, and neither the end
+     * of this epoch nor the log of the next would wait for a bucket that is down.
+     */
+    public boolean isOutdated(BucketDirectory buckets) {
+        if (buckets.getRecord().number() <= bucketRecordNumber && !buckets.hasBetterAlternative(journalBucket)) {
+            return false;
+        }
+        List<Integer> nextLog = buckets.getRecord().listActive(BucketRecord.Role.LOG);
+        long unreachableCount =
+                nextLog.stream().filter(bucket -> !buckets.isReachable(bucket)).count();
+        return buckets.isReachable(journalBucket) && unreachableCount <= nextLog.size() / 2;
+    }
+
+    public JournalKey getJournalKey(int containerId, long epoch, long offset) {
+        return new JournalKey(
+                containerId, epoch, offset, offset == JournalState.FIRST_SLOT ? recordBucket : journalBucket);
+    }
+
+    void writeTo(BinaryWriter writer) {
+        writer.writeVarInt(bucketRecordNumber);
+        writeBucket(recordBucket, writer);
+        writeBucket(journalBucket, writer);
+        writer.writeList(logBuckets, EpochPlacement::writeBucket);
+    }
+
+    static EpochPlacement readFrom(BinaryReader reader) {
+        return new EpochPlacement(
+                reader.readVarInt(),
+                readBucket(reader),
+                readBucket(reader),
+                reader.readList(EpochPlacement::readBucket));
+    }
+
+    static void writeBucket(int bucket, BinaryWriter writer) {
+        writer.writeVarInt(bucket + 1);
+    }
+
+    static int readBucket(BinaryReader reader) {
+        int bucket = reader.readVarInt() - 1;
+        reader.check(bucket < BucketLayout.MAX_BUCKETS, "invalid bucket %s", bucket);
+        return bucket;
+    }
+}

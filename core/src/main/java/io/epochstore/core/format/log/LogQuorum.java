@@ -1,0 +1,241 @@
+package io.epochstore.core.format.log;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.layout.SlotWriter;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Reads and seals log slots that have one or three copies. No method waits for a minority of the buckets, unless it says
+ * so. Thread-safe; all methods block.
+ *
+ * <p>A slot is committed by a majority with content, and ends the log by a majority with seals. Any two majorities share a
+ * bucket, so no slot is both.
+ *
+ * @param slotReader reads the header of one copy
+ */
+public record LogQuorum(
+        ContainerStore store, Scheduler scheduler, BiFunction<LogReader, LogKey, Slot<StoredLogHeader>> slotReader) {
+    /** A read of a committed slot asks one more bucket after this long. */
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
+
+    /** How long the last bucket gets, where only its answer can change the result. */
+    private static final Duration LAST_COPY_TIMEOUT = Duration.ofSeconds(1);
+
+    /**
+     * What the copies of one slot showed.
+     *
+     * @param slot sealed if a majority have seals, or else written if any has content, or else absent
+     * @param copies those that have that content or those seals, up to a majority
+     */
+    public record Observation(Slot<StoredLogHeader> slot, List<LogKey> copies) {}
+
+    public LogQuorum(ContainerStore store, Scheduler scheduler) {
+        this(store, scheduler, LogReader::readSlot);
+    }
+
+    public static int computeMajority(int copyCount) {
+        return copyCount / 2 + 1;
+    }
+
+    /** Reads a majority of {@code copies}. A slot that was committed before the call is written. */
+    public Observation readSlot(List<LogKey> copies) {
+        return askMajority(copies, this::readCopy);
+    }
+
+    /** Creates {@code seal} in each of {@code copies} that is free. The result is written or sealed. */
+    public Observation sealSlot(List<LogKey> copies, byte[] seal) {
+        return askMajority(
+                copies, (bucket, copy) -> SlotWriter.sealSlot(bucket, copy, seal, () -> readCopy(bucket, copy)));
+    }
+
+    /** Reads a slot that is known to be part of the log, usually with one GET. It is not written if it was collected or lost. */
+    public Observation readCommittedSlot(List<LogKey> copies) {
+        try (var requests = prepareRequests(copies, this::readCopy, _ -> {})) {
+            if (findContent(requests, Slot.Written.class::isInstance).isEmpty()) {
+                throwUnlessAbsent(requests);
+            }
+            return combineAnswers(requests.getAnswers(), copies.size());
+        }
+    }
+
+    /**
+     * Returns whether a majority of {@code copies} have content, for a reader that may not seal.
+     *
+     * @throws CorruptObjectException if that depends on a bucket that does not answer
+     */
+    public boolean isStored(List<LogKey> copies) {
+        int majority = computeMajority(copies.size());
+        try (var requests =
+                prepareRequests(copies, (bucket, copy) -> readCopy(bucket, copy) instanceof Slot.Written, _ -> {})) {
+            Predicate<Boolean> hasMajority =
+                    written -> Collections.frequency(requests.getAnswers().values(), written) >= majority;
+            requests.runUntil(() -> requests.getAnswers().size() >= majority);
+            if (!hasMajority.test(true) && !hasMajority.test(false)) {
+                requests.awaitOutcome(LAST_COPY_TIMEOUT);
+            }
+            if (hasMajority.test(true) || hasMajority.test(false)) {
+                return hasMajority.test(true);
+            }
+            LogKey unanswered = copies.stream()
+                    .filter(copy -> !requests.getAnswers().containsKey(copy))
+                    .findFirst()
+                    .orElseThrow();
+            throw CorruptObjectException.forRefusedRead(
+                    unanswered.format(),
+                    new ObjectStoreException(
+                            ObjectStoreException.Kind.TRANSIENT,
+                            "the other copies differ, so only this one or a takeover can decide where the log ends"));
+        }
+    }
+
+    /**
+     * Like {@link LogReader#readChunk}, from any intact copy. It fails only after every bucket has answered, and until then
+     * runs {@code onBlocked} between attempts.
+     */
+    public Optional<LogChunk> readChunk(LogHeader header, List<LogKey> copies, Runnable onBlocked) {
+        while (true) {
+            try (var requests = prepareRequests(
+                    copies,
+                    (bucket, copy) -> new LogReader(bucket).readChunk(header, copy),
+                    chunk -> chunk.ifPresent(LogChunk::close))) {
+                Optional<LogKey> found = findContent(requests, Optional::isPresent);
+                if (found.isPresent() || requests.getRunningCopies().isEmpty()) {
+                    return takeContent(requests, found);
+                }
+            }
+            onBlocked.run();
+            scheduler.sleep(LAST_COPY_TIMEOUT);
+        }
+    }
+
+    /** Like {@link LogReader#readPayload}, from any intact copy. */
+    public Optional<ByteBuf> readPayload(SegmentOperations segment, List<LogKey> copies, long offset, int length) {
+        return readIntactCopy(
+                copies,
+                (bucket, copy) -> new LogReader(bucket).readPayload(copy, segment, offset, length),
+                ByteBuf::release);
+    }
+
+    /** Creates {@code target} with the verified content of any of {@code copies}. */
+    public void copyChunk(LogHeader header, List<LogKey> copies, LogKey target) {
+        try (LogChunk chunk = readIntactCopy(
+                        copies, (bucket, copy) -> new LogReader(bucket).readChunk(header, copy), LogChunk::close)
+                .orElseThrow(() ->
+                        CorruptObjectException.forMissingObject(header.key(), "an earlier read found it present"))) {
+            // The read has verified only the payloads.
+            var _ = Envelope.decode(
+                    store.clusterId(),
+                    header.key(),
+                    ByteBufUtil.getBytes(chunk.bytes(), 0, header.sizeBytes() - header.getPayloadBytes()));
+            SlotWriter.writeSlot(store, target, chunk.bytes());
+        }
+    }
+
+    private Slot<StoredLogHeader> readCopy(ContainerStore bucket, LogKey copy) {
+        return slotReader.apply(new LogReader(bucket), copy);
+    }
+
+    private Observation askMajority(
+            List<LogKey> copies, BiFunction<ContainerStore, LogKey, Slot<StoredLogHeader>> operation) {
+        int majority = computeMajority(copies.size());
+        try (var requests = prepareRequests(copies, operation, _ -> {})) {
+            requests.runUntil(() -> requests.getAnswers().size() >= majority
+                    || requests.getFailures().size() >= majority
+                    || hasCorruptCopy(requests));
+            // A corrupt response is worth repeating, in case the remaining bucket is down.
+            for (int count = 0; count < majority && requests.getAnswers().size() < majority; count++) {
+                requests.awaitOutcome(LAST_COPY_TIMEOUT);
+            }
+            if (requests.getAnswers().size() < majority) {
+                throw requests.getFailures().getFirst();
+            }
+            return combineAnswers(requests.getAnswers(), copies.size());
+        }
+    }
+
+    private static boolean hasCorruptCopy(CopyRequests<?> requests) {
+        return requests.getFailures().stream()
+                .anyMatch(failure -> failure instanceof CorruptObjectException damage && !damage.isRefused());
+    }
+
+    private static Observation combineAnswers(Map<LogKey, Slot<StoredLogHeader>> answers, int copyCount) {
+        Map<LogKey, Slot<StoredLogHeader>> seals = Maps.filterValues(answers, Slot.Sealed.class::isInstance);
+        Map<LogKey, Slot<StoredLogHeader>> contents = Maps.filterValues(answers, Slot.Written.class::isInstance);
+        Map<LogKey, Slot<StoredLogHeader>> deciding = seals.size() >= computeMajority(copyCount) ? seals : contents;
+        return new Observation(
+                deciding.values().stream().findFirst().orElseGet(Slot.Absent::new),
+                deciding.keySet().stream().limit(computeMajority(copyCount)).toList());
+    }
+
+    private <T> Optional<T> readIntactCopy(
+            List<LogKey> copies, BiFunction<ContainerStore, LogKey, Optional<T>> read, Consumer<T> release) {
+        try (var requests = prepareRequests(copies, read, result -> result.ifPresent(release))) {
+            return takeContent(requests, findContent(requests, Optional::isPresent));
+        }
+    }
+
+    private static <T> Optional<T> takeContent(CopyRequests<Optional<T>> requests, Optional<LogKey> found) {
+        if (found.isEmpty()) {
+            throwUnlessAbsent(requests);
+        }
+        return found.flatMap(copy -> requireNonNull(requests.getAnswers().remove(copy)));
+    }
+
+    /** One bucket that refuses requests counts as one that is down. */
+    private static void throwUnlessAbsent(CopyRequests<?> requests) {
+        if (requests.getFailures().size() > 1 || hasCorruptCopy(requests)) {
+            throw requests.getFailures().getFirst();
+        }
+    }
+
+    /** Asks one copy after another, and returns the first with content. A 404 or a seal says nothing about the others. */
+    private <T> Optional<LogKey> findContent(CopyRequests<T> requests, Predicate<T> isContent) {
+        Set<LogKey> found =
+                Maps.filterValues(requests.getAnswers(), isContent::test).keySet();
+        while (found.isEmpty() && requests.hasUnstartedCopy()) {
+            requests.startNextCopy();
+            requests.awaitOutcome(HEDGE_DELAY);
+        }
+        while (found.isEmpty() && !requests.getRunningCopies().isEmpty() && !isOnlyUnreachableLeft(requests)) {
+            requests.awaitOutcome(HEDGE_DELAY);
+        }
+
+        return found.stream().findFirst();
+    }
+
+    /** Two copies had content, so a slot that all other buckets lack has been collected. */
+    private boolean isOnlyUnreachableLeft(CopyRequests<?> requests) {
+        Set<LogKey> running = requests.getRunningCopies();
+        return running.size() == 1
+                && !store.buckets().isReachable(running.iterator().next().bucket());
+    }
+
+    private <T> CopyRequests<T> prepareRequests(
+            List<LogKey> copies, BiFunction<ContainerStore, LogKey, T> operation, Consumer<T> release) {
+        List<LogKey> healthyFirst = new ArrayList<>();
+        for (LogKey copy : copies.reversed()) {
+            healthyFirst.add(store.buckets().isHealthy(copy.bucket()) ? 0 : healthyFirst.size(), copy);
+        }
+        return new CopyRequests<>(store, scheduler, healthyFirst, operation, release);
+    }
+}

@@ -1,0 +1,138 @@
+package io.epochstore.core.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.log.LogHeader;
+import io.epochstore.core.format.log.LogQuorum;
+import io.epochstore.core.format.log.StoredLogHeader;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+
+/** A log: pipelined, replayed from the log start that the journal gives, and stored in one or three buckets. Thread-safe. */
+final class LogSequence implements SlotSequence<StoredLogHeader> {
+    private final LogHeaderLoader loader;
+    private final ContainerStore store;
+    private final JournalState firstVersion;
+
+    /** The copies in which each slot's content or seal was seen. */
+    private final Map<Long, List<LogKey>> observedCopies = new ConcurrentHashMap<>();
+
+    LogSequence(LogHeaderLoader loader, JournalState firstVersion) {
+        this.loader = loader;
+        this.store = loader.store();
+        this.firstVersion = firstVersion;
+    }
+
+    @Override
+    public LogKey getKey(long offset) {
+        return firstVersion.listLogCopies(offset).getFirst();
+    }
+
+    @Override
+    public List<SlotRead<StoredLogHeader>> readSlots(List<Long> offsets, long committedOffset) {
+        return loader.readSlots(offsets, offset -> {
+            List<LogKey> copies = firstVersion.listLogCopies(offset);
+            return recordCopies(
+                    offset,
+                    offset < committedOffset
+                            ? loader.getQuorum().readCommittedSlot(copies)
+                            : loader.getQuorum().readSlot(copies));
+        });
+    }
+
+    @Override
+    public SlotRead<StoredLogHeader> sealSlot(long offset, boolean followsContent) {
+        List<LogKey> copies = firstVersion.listLogCopies(offset);
+        // If this contender stops before its claim, an end seal lets the next one detect the loss of the last slot.
+        // With three copies, another contender may rightly end the log below a slot that this one has read.
+        byte[] seal = followsContent && copies.size() == 1
+                ? Envelope.encodeEndSeal(store.clusterId(), getKey(offset))
+                : Envelope.encodeSeal(store.clusterId(), getKey(offset));
+        return SlotRead.readFrom(
+                store, () -> recordCopies(offset, loader.getQuorum().sealSlot(copies, seal)));
+    }
+
+    @Override
+    public List<LogKey> listSeals(long offset) {
+        return requireNonNull(observedCopies.get(offset));
+    }
+
+    /** Returns those of {@code headers} that were seen in a minority of the buckets, and are not known to be committed. */
+    List<LogHeader> selectMinoritySlots(Collection<StoredLogHeader> headers, long committedOffset) {
+        int majority =
+                LogQuorum.computeMajority(firstVersion.placement().logBuckets().size());
+        return headers.stream()
+                .map(StoredLogHeader::header)
+                .filter(header -> header.key().offset() >= committedOffset
+                        && requireNonNull(observedCopies.get(header.key().offset()))
+                                        .size()
+                                < majority)
+                .toList();
+    }
+
+    /** Returns the first of {@code minoritySlots} that a majority of the buckets lack. Blocks. */
+    Optional<LogKey> findFirstUnstored(List<LogHeader> minoritySlots) {
+        return minoritySlots.stream()
+                .map(LogHeader::key)
+                .filter(key -> !loader.getQuorum().isStored(firstVersion.listLogCopies(key)))
+                .findFirst();
+    }
+
+    /** Copies {@code minoritySlots} to a chunk bucket, so that each survives the loss of a log bucket. Blocks. */
+    List<LogKey> copyToChunkBucket(List<LogHeader> minoritySlots) {
+        if (minoritySlots.isEmpty()) {
+            return List.of();
+        }
+        int bucket = store.buckets().chooseChunkBucket();
+        return loader.mapWithinBudget(minoritySlots, LogHeader::sizeBytes, header -> {
+            LogKey target = header.key().inBucket(bucket);
+            loader.getQuorum().copyChunk(header, firstVersion.listLogCopies(header.key()), target);
+            return target;
+        });
+    }
+
+    @Override
+    public int getWindow() {
+        return Format.LOG_WINDOW;
+    }
+
+    @Override
+    public int getSealCount() {
+        return 1;
+    }
+
+    @Override
+    public int getProbeDistance() {
+        return Format.LOG_WINDOW / 2;
+    }
+
+    @Override
+    public int getMaxLength() {
+        return Format.MAX_LIVE_LOG_CHUNKS;
+    }
+
+    @Override
+    public LongStream chooseDistantProbes(long origin, long limit) {
+        return Probes.chooseBetween(origin, limit + Format.LOG_WINDOW, Format.LOG_WINDOW);
+    }
+
+    @Override
+    public long getReplayStart(long highestWritten) {
+        return 0;
+    }
+
+    private Slot<StoredLogHeader> recordCopies(long offset, LogQuorum.Observation observation) {
+        observedCopies.put(offset, observation.copies());
+        return observation.slot();
+    }
+}
