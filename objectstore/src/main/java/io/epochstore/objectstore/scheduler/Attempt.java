@@ -4,6 +4,6 @@ package io.epochstore.objectstore.scheduler;
  * One transmission of a request, which holds a connection until it ends.
  *
  * @param requestClass the class that is charged for it
- * @param mayHaveExecuted see {@link Request#sendAttempt}
+ * @param probesFirst see {@link HedgePolicy#needsProbe}
  */
-record Attempt<T>(Request<T> request, RequestClass requestClass, long startNanos, boolean mayHaveExecuted) {}
+record Attempt<T>(Request<T> request, RequestClass requestClass, long startNanos, boolean probesFirst) {}

@@ -118,7 +118,7 @@ final class BucketLimits {
         request.session.inFlight.remove(attempt.requestClass());
         if (attempt.requestClass().isDeferrable()) {
             transfers.removeBytes(request.sizeBytes, startNanos, nowNanos);
-        } else if (failure == null && request.isLogPut() && !attempt.mayHaveExecuted()) {
+        } else if (failure == null && request.isLogPut() && !attempt.probesFirst()) {
             transfers.recordLogPut(request.sizeBytes, startNanos, nowNanos);
         }
 

@@ -23,6 +23,11 @@ final class HedgePolicy {
     /** The cost of a request besides its content, so that a budget also bounds the number of small copies. */
     private static final long REQUEST_COST_BYTES = 128 << 10;
 
+    /** Repeating a larger upload in vain costs more than a probe. */
+    private static final long MAX_UNPROBED_BYTES = 2 << 20;
+
+    private static final int FAILURES_BEFORE_PROBING = 4;
+
     /** Size class n has the requests below 16 KiB times 4^n. */
     private static final int SIZE_CLASS_COUNT = 7;
 
@@ -30,8 +35,10 @@ final class HedgePolicy {
     private final Budget ordinary = new Budget(2, Duration.ofMillis(500), 2 << 20, 0.05, 4 << 20);
     private final MovingMedian[] latencies = new MovingMedian[2 * SIZE_CLASS_COUNT];
     private final @Nullable Duration fixedDelay;
+    private long createAnswerNanos;
 
-    HedgePolicy(@Nullable Duration fixedDelay) {
+    HedgePolicy(@Nullable Duration fixedDelay, long nowNanos) {
+ this.createAnswerNanos = nowNanos;
         this.fixedDelay = fixedDelay;
         Arrays.setAll(latencies, _ -> new MovingMedian());
     }
@@ -50,9 +57,24 @@ final class HedgePolicy {
             return fixedDelay.toNanos();
         }
         MovingMedian latency = getLatency(request);
-        return Math.max(
+        long delayNanos = Math.max(
                 getBudget(request).minDelayNanos,
                 latency.sampleCount == 0 ? INITIAL_DELAY_NANOS : MEDIAN_MULTIPLE * latency.median);
+        // Few requests are already late, and they decide the tail latency.
+        return request.inFlightCount > 1 || request.transientFailureCount > 0 ? delayNanos / 2 : delayNanos;
+    }
+
+    /**
+     * Returns whether the next attempt of a create should first ask if its key exists, which costs a round trip.
+     *
+     * <p>A server that finds the key present may reset the connection during every upload. MinIO locks a key during an
+     * upload, so while all uploads stall, each copy would delay a successor's seal further. A probe waits for that lock.
+     */
+    boolean needsProbe(Request<?> request) {
+        boolean large = request.sizeBytes > MAX_UNPROBED_BYTES;
+        return request instanceof Request.Create
+                && (request.transientFailureCount >= (large ? 1 : FAILURES_BEFORE_PROBING)
+                        || (request.inFlightCount > 0 && (large || createAnswerNanos - request.submitNanos <= 0)));
     }
 
     /** The balance may become negative, so that a request of any size can be hedged. */
@@ -67,7 +89,10 @@ final class HedgePolicy {
 
     void recordAnswer(Attempt<?> attempt, long nowNanos) {
         Request<?> request = attempt.request();
-        if (isHedgeable(request) && !attempt.mayHaveExecuted()) {
+        if (request instanceof Request.Create) {
+            createAnswerNanos = nowNanos;
+        }
+        if (isHedgeable(request) && !attempt.probesFirst()) {
             getLatency(request).addSample(nowNanos - attempt.startNanos());
             Budget budget = getBudget(request);
             long earnedBytes = (long) (budget.copyFraction * (REQUEST_COST_BYTES + request.sizeBytes));

@@ -87,9 +87,9 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
     /**
      * Starts one attempt. Does not block.
      *
-     * @param mayHaveExecuted whether an earlier attempt is likely to have reached the store
+     * @param probesFirst see {@link HedgePolicy#needsProbe}
      */
-    abstract CompletableFuture<T> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean mayHaveExecuted);
+    abstract CompletableFuture<T> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean probesFirst);
 
     /** Releases a result that the caller does not receive. */
     void discardResult(T result) {}
@@ -107,13 +107,9 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
             this.content = content.retain();
         }
 
-        /**
-         * Probes before it repeats an upload. A server that finds the key present may reset the connection on every
-         * attempt. MinIO locks a key during an upload, so each stalled copy would delay a successor's seal further.
-         */
         @Override
-        CompletableFuture<CreateResult> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean mayHaveExecuted) {
-            if (!mayHaveExecuted) {
+        CompletableFuture<CreateResult> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean probesFirst) {
+            if (!probesFirst) {
                 return bucket.createAsync(key, content, scheduler);
             }
             return bucket.readAsync(key, ByteRange.of(0, 1), scheduler)
@@ -160,7 +156,7 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
 
         @Override
         CompletableFuture<Optional<ObjectContent>> sendAttempt(
-                ObjectStore bucket, Scheduler scheduler, boolean mayHaveExecuted) {
+                ObjectStore bucket, Scheduler scheduler, boolean probesFirst) {
             return bucket.readAsync(key, range, scheduler);
         }
 
@@ -199,7 +195,7 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
         }
 
         @Override
-        CompletableFuture<DeleteResult> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean mayHaveExecuted) {
+        CompletableFuture<DeleteResult> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean probesFirst) {
             return scheduler.fork("delete", () -> bucket.delete(getSentKeys()));
         }
     }
@@ -215,7 +211,7 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
         }
 
         @Override
-        CompletableFuture<ListPage> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean mayHaveExecuted) {
+        CompletableFuture<ListPage> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean probesFirst) {
             return scheduler.fork("list", () -> bucket.list(prefix, cursor));
         }
     }
@@ -227,7 +223,7 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
         }
 
         @Override
-        CompletableFuture<Void> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean mayHaveExecuted) {
+        CompletableFuture<Void> sendAttempt(ObjectStore bucket, Scheduler scheduler, boolean probesFirst) {
             return completedFuture(null);
         }
     }

@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
 public final class StoreScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreScheduler.class);
 
-    private static final int FAILURES_BEFORE_PROBING = 2;
     private static final int FAILURES_BEFORE_WARNING = 10;
 
     /** The failures of an append's request that are retried without a backoff. */
@@ -92,7 +91,7 @@ public final class StoreScheduler {
         this.environment = environment;
         this.timerExecutor = environment.scheduler().newSerialExecutor();
         this.limits = new BucketLimits(maxConnections, environment.clock().nanoTime());
-        this.hedges = new HedgePolicy(hedgeDelay);
+        this.hedges = new HedgePolicy(hedgeDelay, environment.clock().nanoTime());
     }
 
     /** Returns a view of the bucket that gets an equal share of each class, such as that of one container. */
@@ -186,8 +185,7 @@ public final class StoreScheduler {
             finishRequest(request);
             return () -> permit.complete(null);
         }
-        boolean mayHaveExecuted = request.inFlightCount > 0 || request.transientFailureCount >= FAILURES_BEFORE_PROBING;
-        var attempt = new Attempt<>(request, request.getEffectiveClass(), nowNanos, mayHaveExecuted);
+        var attempt = new Attempt<>(request, request.getEffectiveClass(), nowNanos, hedges.needsProbe(request));
         limits.addAttempt(attempt);
         request.inFlightCount++;
         request.session.countAttempt(request);
@@ -202,7 +200,7 @@ public final class StoreScheduler {
     private <T> void sendAttempt(Attempt<T> attempt) {
         try {
             Futures.addCallback(
-                    attempt.request().sendAttempt(bucket, environment.scheduler(), attempt.mayHaveExecuted()),
+                    attempt.request().sendAttempt(bucket, environment.scheduler(), attempt.probesFirst()),
                     result -> onAnswer(attempt, result),
                     failure -> onFailure(attempt, failure));
         } catch (RuntimeException | Error failure) {
