@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +32,12 @@ import org.jspecify.annotations.Nullable;
  * <p>The AWS SDK's asynchronous client takes over five times the CPU time for a small request (journal/s3-transport.md).
  */
 public final class HttpTransport implements AutoCloseable {
-    /** Below this, loops whose bursts alternate would keep closing the connections of each other. */
-    private static final int MIN_POOL_SIZE = 256;
-
     private final Connector connector;
     private final Duration stallTimeout;
     private final Environment environment;
     private final EventLoopPool eventLoops;
     private final Map<EventLoop, ConnectionGroup> groups = new ConcurrentHashMap<>();
+    private final AtomicBoolean replacing = new AtomicBoolean();
     private final ChannelGroup channels =
             new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, /* stayClosed= */ true);
 
@@ -89,8 +88,11 @@ public final class HttpTransport implements AutoCloseable {
         if (idle != null) {
             return sendOnConnection(group, idle, head, body);
         }
-        if (channels.size() >= MIN_POOL_SIZE) {
-            closeOneIdleConnection();
+        for (ConnectionGroup other : groups.values()) {
+            idle = other.pollIdleConnection();
+            if (idle != null) {
+                return borrowOrReplace(other, idle, group, head, body);
+            }
         }
         return sendOnNewConnection(group, head, body);
     }
@@ -123,15 +125,17 @@ public final class HttpTransport implements AutoCloseable {
                 eventLoops.next(), loop -> new ConnectionGroup(loop, new ConcurrentLinkedDeque<>()));
     }
 
-    /** A connection cannot change loops, so a new one replaces an idle one of another loop. */
-    private void closeOneIdleConnection() {
-        for (ConnectionGroup group : groups.values()) {
-            HttpConnection idle = group.pollIdleConnection();
-            if (idle != null) {
-                idle.close();
-                return;
-            }
+    /**
+     * A connection cannot change loops, so a new one replaces an idle one of another loop. Only one request at a time does
+     * that: others use such a connection where it is, so that a burst does not reconnect the whole pool.
+     */
+    private CompletableFuture<FullHttpResponse> borrowOrReplace(
+            ConnectionGroup owner, HttpConnection idle, ConnectionGroup preferred, RequestHead head, ByteBuf body) {
+        if (!replacing.compareAndSet(false, true)) {
+            return sendOnConnection(owner, idle, head, body);
         }
+        idle.close();
+        return sendOnNewConnection(preferred, head, body).whenComplete((_, _) -> replacing.set(false));
     }
 
     private CompletableFuture<FullHttpResponse> sendOnNewConnection(

@@ -38,7 +38,7 @@ final class HedgePolicy {
     private long createAnswerNanos;
 
     HedgePolicy(@Nullable Duration fixedDelay, long nowNanos) {
- this.createAnswerNanos = nowNanos;
+        this.createAnswerNanos = nowNanos;
         this.fixedDelay = fixedDelay;
         Arrays.setAll(latencies, _ -> new MovingMedian());
     }
