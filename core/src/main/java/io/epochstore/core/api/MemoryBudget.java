@@ -1,4 +1,5 @@
 package io.epochstore.core.api;
+import java.util.Collections;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
@@ -75,6 +76,7 @@ public final class MemoryBudget {
     private long usedBytes;
 
     private volatile boolean hasWaiters;
+ private volatile long tenantLimitBytes = Long.MAX_VALUE;
 
     MemoryBudget(MemoryPool pool, LongSupplier capacityBytes, MemoryPool.Priority priority) {
 
@@ -101,6 +103,24 @@ public final class MemoryBudget {
     /** Returns whether a request waits, or did until recently. */
     public boolean hasWaiters() {
         return hasWaiters;
+    }
+
+    public boolean isLight(String tenant) {
+        synchronized (pool) {
+            return isLight(tenant, 0);
+        }
+    }
+
+    /** Returns the most that any tenant holds. */
+    public long findMaxHeldBytes() {
+        synchronized (pool) {
+            return heldBytesByTenant.isEmpty() ? 0 : Collections.max(heldBytesByTenant.values());
+        }
+    }
+
+    /** Grants nothing more to a tenant that holds {@code bytes}. A higher limit takes effect with the next release. */
+    public void setTenantLimitBytes(long bytes) {
+        tenantLimitBytes = bytes;
     }
 
     /** Returns the capacity, less what other users of the pool currently take from it. */
@@ -287,7 +307,8 @@ public final class MemoryBudget {
             return usedBytes + bytes - reserveBytes <= getCapacityBytes()
                     && (urgency == Urgency.CONTROL || bytes <= pool.getFreeBytes(priority, Long.MAX_VALUE));
         }
-        return Math.ceilDiv(getHeldBytes(tenant) + bytes, urgency.freeMultiple) <= remainingBytes;
+        long heldBytes = getHeldBytes(tenant);
+ return heldBytes < tenantLimitBytes && Math.ceilDiv(heldBytes + bytes, urgency.freeMultiple) <= remainingBytes;
     }
 
     @GuardedBy("pool")

@@ -1,4 +1,5 @@
 package io.epochstore.server.rpc.append;
+import io.epochstore.server.memory.AppendWindow;
 
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.protocol.v1.AppendRequest;
@@ -20,7 +21,7 @@ import java.util.concurrent.Executor;
  */
 public record AppendMethod(
         RequestRouter router,
-        MemoryBudget appendBudget,
+        MemoryBudget appendBudget, AppendWindow window,
         ByteBufAllocator allocator,
         Executor flushExecutor,
         Runnable directAppendListener) {

@@ -1,4 +1,5 @@
 package io.epochstore.server.rpc.append;
+import io.epochstore.server.memory.AppendWindow;
 
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -30,6 +31,7 @@ final class AppendStream {
     private final boolean forwarded;
     private final Consumer<List<BatchReplies>> responseSender;
     private final String tenant;
+ private final AppendWindow.Sampler sampler;
 
     /** Cancelled with the call, so that the budget does not retain ended calls during an outage. */
     private volatile CompletableFuture<Void> budgetAvailability = CompletableFuture.allOf();
@@ -62,6 +64,7 @@ final class AppendStream {
         this.forwarded = access.forwarded();
         this.responseSender = responseSender;
         this.tenant = control.getMemory().getTenant();
+ this.sampler = method.window().createSampler(tenant, router.getMetrics().getNanoTime());
     }
 
     /** Returns a future that completes when the transport may read the next request. */
@@ -125,6 +128,7 @@ final class AppendStream {
                 outcome,
                 results -> control.runOrAbort(() -> {
                     router.getMetrics().recordAppendBatch(startNanos);
+ sampler.recordCommit(startNanos, router.getMetrics().getNanoTime());
                     addReplies(new BatchReplies(requestIds, results, toErrors(containerId, results)), payloadBytes);
                 }),
                 failure -> control.runOrAbort(() -> addReplies(

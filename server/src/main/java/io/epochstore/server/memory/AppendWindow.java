@@ -1,0 +1,96 @@
+package io.epochstore.server.memory;
+import io.epochstore.core.api.MemoryBudget;
+import java.time.Duration;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+/**
+ * Limits the unacknowledged bytes of heavy tenants by the latency that light ones get. Thread-safe.
+ *
+ * <p>A fair share of memory is not enough, because those bytes also queue for the processor, the network and the log. The limit
+ * falls in proportion to an excessive latency, and then grows with the cube of the time, so it stays near the highest harmless
+ * value for a while. Without light tenants, it soon has no effect. See journal/tenant-fairness.md.
+ */
+public final class AppendWindow {
+    private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(280).toNanos();
+    private static final long MAX_LATENCY_NANOS = Duration.ofMillis(380).toNanos();
+    private static final double DOUBLING_NANOS = 4e9;
+    private static final long VALIDATION_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** A stream counts as light only this long after its tenant was last heavy. */
+    private static final long LIGHT_DURATION_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** Bounds the harm to heavy tenants if the store is slow for another reason. */
+    private static final long MIN_BYTES = 16 << 20;
+
+    /** What a tenant may send at once before any feedback. */
+    private static final long INITIAL_BYTES = 32 << 20;
+
+    /** A limit above this multiple of what a tenant holds is untested. */
+    private static final int MAX_UNUSED_FACTOR = 4;
+
+    private final MemoryBudget budget;
+
+    @GuardedBy("this") private long baseBytes = Long.MAX_VALUE;
+    @GuardedBy("this") private long baseNanos;
+    @GuardedBy("this") private long decreaseNanos;
+    @GuardedBy("this") private long validationNanos;
+
+    public AppendWindow(MemoryBudget budget, long nowNanos) {
+        this.budget = budget;
+        baseNanos = nowNanos;
+        decreaseNanos = nowNanos;
+        validationNanos = nowNanos;
+    }
+
+    /** The source of one append stream's samples. */
+    public final class Sampler {
+        private final String tenant;
+        private volatile long lightSinceNanos;
+
+        private Sampler(String tenant, long nowNanos) {
+            this.tenant = tenant;
+            lightSinceNanos = nowNanos;
+        }
+
+        /** Records the commit of a request, before its bytes stop being attributed to the tenant. */
+        public void recordCommit(long startNanos, long nowNanos) {
+            if (!budget.isLight(tenant)) {
+                lightSinceNanos = nowNanos + LIGHT_DURATION_NANOS;
+            }
+            updateLimit(nowNanos - lightSinceNanos >= 0, startNanos, nowNanos);
+        }
+    }
+
+    public Sampler createSampler(String tenant, long nowNanos) {
+        return new Sampler(tenant, nowNanos);
+    }
+
+    private synchronized void updateLimit(boolean light, long startNanos, long nowNanos) {
+        long latencyNanos = nowNanos - startNanos;
+        // A request that began before the previous decrease says nothing about its effect.
+        if (light && latencyNanos > MAX_LATENCY_NANOS && startNanos - decreaseNanos >= 0) {
+            double factor = Math.max(0.5, (double) TARGET_LATENCY_NANOS / latencyNanos);
+            long usedBytes = Math.min(computeLimitBytes(nowNanos), budget.findMaxHeldBytes());
+            lowerLimit(Math.max(MIN_BYTES, (long) (factor * usedBytes)), nowNanos);
+            decreaseNanos = nowNanos;
+        } else if (light && nowNanos - validationNanos >= VALIDATION_INTERVAL_NANOS) {
+            lowerLimit(Math.max(INITIAL_BYTES, MAX_UNUSED_FACTOR * budget.findMaxHeldBytes()), nowNanos);
+            validationNanos = nowNanos;
+        }
+        budget.setTenantLimitBytes(computeLimitBytes(nowNanos));
+    }
+
+    @GuardedBy("this")
+    private void lowerLimit(long limitBytes, long nowNanos) {
+        if (limitBytes < computeLimitBytes(nowNanos)) {
+            baseBytes = limitBytes;
+            baseNanos = nowNanos;
+        }
+    }
+
+    @GuardedBy("this")
+    private long computeLimitBytes(long nowNanos) {
+        double age = (nowNanos - baseNanos) / DOUBLING_NANOS;
+        return (long) (baseBytes * (1 + age * age * age));
+    }
+}

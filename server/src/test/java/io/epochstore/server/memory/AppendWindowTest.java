@@ -1,0 +1,55 @@
+package io.epochstore.server.memory;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.epochstore.core.api.MemoryBudget;
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+
+/** Models a node that commits 200 MB/s in arrival order, with a base latency of 150 ms. */
+class AppendWindowTest {
+    private static final long NANOS_PER_BYTE = 5;
+    private static final long BASE_LATENCY_NANOS = 150_000_000;
+    private static final long DEMAND_BYTES = 512 << 20;
+    private static final int REQUEST_BYTES = 1 << 20;
+
+    private final MemoryBudget budget = MemoryBudget.createStandalone(864 << 20);
+    private final AppendWindow window = new AppendWindow(budget, 0);
+    private final AppendWindow.Sampler heavy = window.createSampler("heavy", 0);
+    private final AppendWindow.Sampler light = window.createSampler("light", 0);
+    private long nowNanos = BASE_LATENCY_NANOS;
+
+    @Test
+    void lightTenantBoundsTheQueueWithoutIdlingTheNode() {
+        light.recordCommit(0, nowNanos);
+
+        for (int round = 0; round < 200; round++) {
+            assertThat(runRoundTrip(/* withLightRequest= */ true) * NANOS_PER_BYTE).isBetween(BASE_LATENCY_NANOS, 500_000_000L);
+        }
+    }
+
+    @Test
+    void limitEndsWithTheLightTenant() {
+        light.recordCommit(0, nowNanos);
+
+        while (nowNanos < Duration.ofSeconds(11).toNanos()) {
+            var _ = runRoundTrip(/* withLightRequest= */ false);
+        }
+
+        assertThat(runRoundTrip(/* withLightRequest= */ false)).isEqualTo(DEMAND_BYTES);
+    }
+
+    /** Returns how much the heavy tenant could send. */
+    private long runRoundTrip(boolean withLightRequest) {
+        long sentBytes = 0;
+        while (sentBytes < DEMAND_BYTES && budget.tryAcquire("heavy", REQUEST_BYTES, MemoryBudget.Urgency.BULK)) {
+            sentBytes += REQUEST_BYTES;
+        }
+        long startNanos = nowNanos;
+        nowNanos += Math.max(BASE_LATENCY_NANOS, sentBytes * NANOS_PER_BYTE);
+        heavy.recordCommit(startNanos, nowNanos);
+        if (withLightRequest) {
+            light.recordCommit(startNanos, nowNanos);
+        }
+        budget.release("heavy", sentBytes);
+        return sentBytes;
+    }
+}
