@@ -1,4 +1,5 @@
 package io.epochstore.core.api;
+import java.util.function.IntConsumer;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Optional;
@@ -16,7 +17,16 @@ public interface RangeRead extends AutoCloseable {
      * Returns the next bytes of the range, or empty after its end. The caller releases the buffer, also if it has
      * closed this read in the meantime. At most one call may be outstanding.
      */
-    CompletableFuture<Optional<ByteBuf>> readNext();
+    default CompletableFuture<Optional<ByteBuf>> readNext() {
+        return readNext(_ -> {});
+    }
+
+    /**
+     * Like {@link #readNext()}.
+     *
+     * @param chargeBytes receives the size of the result, and may block. Until it returns, the bytes stay in the read budget
+     */
+    CompletableFuture<Optional<ByteBuf>> readNext(IntConsumer chargeBytes);
 
     /** Releases the read-ahead. Required in every case, and idempotent. */
     @Override

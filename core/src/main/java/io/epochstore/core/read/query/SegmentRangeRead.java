@@ -1,4 +1,5 @@
 package io.epochstore.core.read.query;
+import java.util.function.IntConsumer;
 
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentInfo;
@@ -38,8 +39,8 @@ final class SegmentRangeRead implements RangeRead {
     }
 
     @Override
-    public CompletableFuture<Optional<ByteBuf>> readNext() {
-        return context.translateFailures(reader.readNext().thenApply(bytes -> {
+    public CompletableFuture<Optional<ByteBuf>> readNext(IntConsumer chargeBytes) {
+        return context.translateFailures(reader.readNext(chargeBytes).thenApply(bytes -> {
             bytes.ifPresent(buffer -> readers.recordDelivery(buffer.readableBytes()));
             return bytes;
         }));

@@ -1,4 +1,6 @@
 package io.epochstore.core.read.range;
+import static java.util.Objects.requireNonNull;
+import java.util.function.IntConsumer;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -51,7 +53,18 @@ public final class SegmentReader implements AutoCloseable {
      * this reader meanwhile. At most one call may be outstanding. A failure closes the reader.
      */
     public CompletableFuture<Optional<ByteBuf>> readNext() {
-        return startRead(() -> queue.loadHead() ? Optional.of(queue.takeHead()) : Optional.empty());
+        return readNext(_ -> {});
+    }
+
+    /** See {@link io.epochstore.core.api.RangeRead#readNext(IntConsumer)}. */
+    public CompletableFuture<Optional<ByteBuf>> readNext(IntConsumer chargeBytes) {
+        return startRead(() -> {
+            if (!queue.loadHead()) {
+                return Optional.empty();
+            }
+            chargeBytes.accept(requireNonNull(queue.peekHead()).readableBytes());
+            return Optional.of(queue.takeHead());
+        });
     }
 
     /**

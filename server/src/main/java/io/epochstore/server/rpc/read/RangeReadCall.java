@@ -34,6 +34,8 @@ final class RangeReadCall {
     private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+ private static final Duration CHARGE_RETRY_DELAY = Duration.ofMillis(50);
+ private static final int MAX_CHARGE_RETRIES = 60;
 
     private final RequestRouter router;
     private final Scheduler scheduler;
@@ -43,6 +45,9 @@ final class RangeReadCall {
     private final int containerId;
     private final ResponseStream<PayloadResponse> responses;
     private long nextOffset;
+
+ /** Whether {@code sendAccount} has accepted the latest buffer. */
+ private boolean charged;
 
     RangeReadCall(
             RequestRouter router, Scheduler scheduler, ReadRequest request, StreamObserver<PayloadResponse> observer) {
@@ -87,7 +92,7 @@ final class RangeReadCall {
                 sendResponse(List.of(), read.getEndOffset());
             }
             while (nextOffset < read.getEndOffset()) {
-                ByteBuf bytes = scheduler.await(read.readNext()).orElseThrow();
+                ByteBuf bytes = scheduler.await(read.readNext(this::awaitCharge)).orElseThrow();
                 try {
                     if (nextOffset == request.getOffset()) {
                         router.getMetrics().recordRead(startNanos);
@@ -102,8 +107,17 @@ final class RangeReadCall {
         }
     }
 
+    /** A refused read is fetched again, so it first waits for other reads to leave the budget. */
+    private void awaitCharge(int bytes) {
+        charged = sendAccount.tryCharge(bytes);
+        for (int retry = 0; !charged && bytes > MAX_BUFFERED_BYTES && retry < MAX_CHARGE_RETRIES; retry++) {
+            scheduler.sleep(CHARGE_RETRY_DELAY);
+            charged = sendAccount.tryCharge(bytes);
+        }
+    }
+
     private void sendBytes(ByteBuf bytes, long endOffset) {
-        if (!sendAccount.tryCharge(bytes.readableBytes())) {
+        if (!charged) {
             throw new RequestException(
                     ErrorReason.OVERLOADED, sendAccount.getBudget().describeExhaustion());
         }
