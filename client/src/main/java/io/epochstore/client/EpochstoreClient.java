@@ -361,7 +361,7 @@ public final class EpochstoreClient implements AutoCloseable {
             long segmentId, long offset, SubscriptionListener listener, @Nullable Executor executor) {
         var subscription = new TailSubscription(
                 subscriptionStreams, routes.getRouteOfSegment(segmentId), segmentId, offset, listener, executor);
-        loop.execute(() -> subscriptionStreams.startSubscription(subscription));
+        loop.executeInBackground(() -> subscriptionStreams.startSubscription(subscription));
         return subscription;
     }
 

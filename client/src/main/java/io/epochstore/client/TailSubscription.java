@@ -66,7 +66,7 @@ final class TailSubscription extends RoutedOperation implements Subscription {
     @Override
     public void close() {
         closed = true;
-        loop.execute(this::complete);
+        loop.executeInBackground(this::complete);
     }
 
     @Override
