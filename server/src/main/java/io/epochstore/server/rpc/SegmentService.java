@@ -73,7 +73,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
             Scheduler scheduler,
             Runnable directAppendListener) {
         this.router = router;
-        var append = new AppendMethod(router, appendBudget, new AppendWindow(appendBudget, router.getMetrics().getNanoTime()), allocator, flushExecutor, directAppendListener);
+        var append = new AppendMethod(router, appendBudget, new AppendWindow(appendBudget, router.getMetrics()::getNanoTime, scheduler.newSerialExecutor()), allocator, flushExecutor, directAppendListener);
         var reads = new ReadMethods(router, scheduler);
         this.payloadMethods = ImmutableList.<ServerMethodDefinition<?, ?>>builder()
                 .add(append.createDefinition())

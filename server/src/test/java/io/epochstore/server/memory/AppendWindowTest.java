@@ -1,4 +1,9 @@
 package io.epochstore.server.memory;
+import io.epochstore.runtime.Cancellable;
+import io.epochstore.runtime.SerialExecutor;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.MemoryBudget;
 import org.junit.jupiter.api.Test;
@@ -12,14 +17,20 @@ class AppendWindowTest {
     private static final int REQUEST_BYTES = 1 << 20;
 
     private final MemoryBudget budget = MemoryBudget.createStandalone(864 << 20);
-    private final AppendWindow window = new AppendWindow(budget, 0);
-    private final AppendWindow.Sampler heavy = window.createSampler("heavy", 0);
-    private final AppendWindow.Sampler light = window.createSampler("light", 0);
-    private long nowNanos = BASE_LATENCY_NANOS;
+    private final Queue<Runnable> timerActions = new ArrayDeque<>();
+ private long nowNanos = BASE_LATENCY_NANOS;
+ private final AppendWindow window = new AppendWindow(budget, () -> nowNanos, new SerialExecutor() {
+ @Override public void execute(Runnable action) { action.run(); }
+
+ @Override public Cancellable schedule(Duration delay, Runnable action) { timerActions.add(action); return () -> {}; }
+ });
+    private final AppendWindow.Sampler heavy = window.createSampler("heavy");
+    private final AppendWindow.Sampler light = window.createSampler("light");
+    
 
     @Test
     void lightTenantBoundsTheQueueWithoutIdlingTheNode() {
-        light.recordCommit(0, nowNanos);
+        light.recordCommit(0);
 
         for (int round = 0; round < 200; round++) {
             assertThat(runRoundTrip(/* withLightRequest= */ true) * NANOS_PER_BYTE).isBetween(BASE_LATENCY_NANOS, 500_000_000L);
@@ -28,7 +39,7 @@ class AppendWindowTest {
 
     @Test
     void limitEndsWithTheLightTenant() {
-        light.recordCommit(0, nowNanos);
+        light.recordCommit(0);
 
         while (nowNanos < Duration.ofSeconds(11).toNanos()) {
             var _ = runRoundTrip(/* withLightRequest= */ false);
@@ -37,7 +48,28 @@ class AppendWindowTest {
         assertThat(runRoundTrip(/* withLightRequest= */ false)).isEqualTo(DEMAND_BYTES);
     }
 
-    /** Returns how much the heavy tenant could send. */
+    @Test
+ void soleTenantIsNotLimitedByItsOwnSamples() {
+ heavy.recordCommit(0);
+ var _ = runRoundTrip(/* withLightRequest= */ false);
+
+ assertThat(runRoundTrip(/* withLightRequest= */ false)).isEqualTo(DEMAND_BYTES);
+ }
+
+ @Test
+ void stalledBytesBlockTheirTenantOnlyBriefly() {
+ light.recordCommit(0);
+ assertThat(budget.acquire("heavy", 40 << 20)).isCompleted();
+ CompletableFuture<Void> availability = window.whenAvailable("heavy", 1);
+ assertThat(availability).isNotDone();
+
+ nowNanos += Duration.ofSeconds(3).toNanos();
+ timerActions.remove().run();
+
+ assertThat(availability).isCompleted();
+ }
+
+ /** Returns how much the heavy tenant could send. */
     private long runRoundTrip(boolean withLightRequest) {
         long sentBytes = 0;
         while (sentBytes < DEMAND_BYTES && budget.tryAcquire("heavy", REQUEST_BYTES, MemoryBudget.Urgency.BULK)) {
@@ -45,9 +77,9 @@ class AppendWindowTest {
         }
         long startNanos = nowNanos;
         nowNanos += Math.max(BASE_LATENCY_NANOS, sentBytes * NANOS_PER_BYTE);
-        heavy.recordCommit(startNanos, nowNanos);
+        heavy.recordCommit(startNanos);
         if (withLightRequest) {
-            light.recordCommit(startNanos, nowNanos);
+            light.recordCommit(startNanos);
         }
         budget.release("heavy", sentBytes);
         return sentBytes;

@@ -64,7 +64,7 @@ final class AppendStream {
         this.forwarded = access.forwarded();
         this.responseSender = responseSender;
         this.tenant = control.getMemory().getTenant();
- this.sampler = method.window().createSampler(tenant, router.getMetrics().getNanoTime());
+ this.sampler = method.window().createSampler(tenant);
     }
 
     /** Returns a future that completes when the transport may read the next request. */
@@ -99,7 +99,7 @@ final class AppendStream {
                     message.requestIds().subArray(startIndex, index).trimmed(),
                     startNanos);
         }
-        budgetAvailability = method.appendBudget().whenAvailable(tenant, payloadBytes);
+        budgetAvailability = method.window().whenAvailable(tenant, payloadBytes);
         return budgetAvailability;
     }
 
@@ -128,7 +128,7 @@ final class AppendStream {
                 outcome,
                 results -> control.runOrAbort(() -> {
                     router.getMetrics().recordAppendBatch(startNanos);
- sampler.recordCommit(startNanos, router.getMetrics().getNanoTime());
+ sampler.recordCommit(startNanos);
                     addReplies(new BatchReplies(requestIds, results, toErrors(containerId, results)), payloadBytes);
                 }),
                 failure -> control.runOrAbort(() -> addReplies(
