@@ -1,5 +1,4 @@
 package io.epochstore.core.api;
-import java.util.Collections;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
@@ -9,6 +8,7 @@ import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.runtime.Scheduler;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -76,7 +76,7 @@ public final class MemoryBudget {
     private long usedBytes;
 
     private volatile boolean hasWaiters;
- private volatile long tenantLimitBytes = Long.MAX_VALUE;
+    private volatile long tenantLimitBytes = Long.MAX_VALUE;
 
     MemoryBudget(MemoryPool pool, LongSupplier capacityBytes, MemoryPool.Priority priority) {
 
@@ -308,7 +308,7 @@ public final class MemoryBudget {
                     && (urgency == Urgency.CONTROL || bytes <= pool.getFreeBytes(priority, Long.MAX_VALUE));
         }
         long heldBytes = getHeldBytes(tenant);
- return heldBytes < tenantLimitBytes && Math.ceilDiv(heldBytes + bytes, urgency.freeMultiple) <= remainingBytes;
+        return heldBytes < tenantLimitBytes && Math.ceilDiv(heldBytes + bytes, urgency.freeMultiple) <= remainingBytes;
     }
 
     @GuardedBy("pool")

@@ -1,9 +1,9 @@
 package io.epochstore.core.api;
-import java.util.function.IntConsumer;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /** A read of one byte range, with bounded read-ahead. The caller controls the flow by pulling. Thread-safe. */
 public interface RangeRead extends AutoCloseable {

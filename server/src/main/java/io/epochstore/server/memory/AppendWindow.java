@@ -1,14 +1,15 @@
 package io.epochstore.server.memory;
-import java.util.LinkedHashMap;
-import java.util.function.LongSupplier;
-import io.epochstore.runtime.SerialExecutor;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.SequencedMap;
-import io.epochstore.core.api.MemoryBudget;
-import java.time.Duration;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.runtime.SerialExecutor;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
 /**
  * Limits the unacknowledged bytes of heavy tenants by the latency that light ones get. Thread-safe.
  *
@@ -20,7 +21,7 @@ public final class AppendWindow {
     private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(280).toNanos();
     private static final long MAX_LATENCY_NANOS = Duration.ofMillis(380).toNanos();
     private static final double DOUBLING_NANOS = 4e9;
- private static final Duration REFRESH_INTERVAL = Duration.ofMillis(250);
+    private static final Duration REFRESH_INTERVAL = Duration.ofMillis(250);
     private static final long VALIDATION_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
     /** A stream counts as light only this long after its tenant was last heavy. */
@@ -36,23 +37,33 @@ public final class AppendWindow {
     private static final int MAX_UNUSED_FACTOR = 4;
 
     private final MemoryBudget budget;
- private final LongSupplier nanoClock;
- private final SerialExecutor timers;
+    private final LongSupplier nanoClock;
+    private final SerialExecutor timers;
 
-    @GuardedBy("this") private long baseBytes = Long.MAX_VALUE;
-    @GuardedBy("this") private long baseNanos;
-    @GuardedBy("this") private long decreaseNanos;
-    @GuardedBy("this") private long validationNanos;
- @GuardedBy("this") private boolean refreshScheduled;
+    @GuardedBy("this")
+    private long baseBytes = Long.MAX_VALUE;
 
- /** The time of the latest sample of the two most recent light tenants. At least one differs from any given tenant. */
- @GuardedBy("this") private final SequencedMap<String, Long> lightSampleNanos = new LinkedHashMap<>();
+    @GuardedBy("this")
+    private long baseNanos;
+
+    @GuardedBy("this")
+    private long decreaseNanos;
+
+    @GuardedBy("this")
+    private long validationNanos;
+
+    @GuardedBy("this")
+    private boolean refreshScheduled;
+
+    /** The time of the latest sample of the two most recent light tenants. At least one differs from any given tenant. */
+    @GuardedBy("this")
+    private final SequencedMap<String, Long> lightSampleNanos = new LinkedHashMap<>();
 
     public AppendWindow(MemoryBudget budget, LongSupplier nanoClock, SerialExecutor timers) {
- this.budget = budget;
- this.nanoClock = nanoClock;
- this.timers = timers;
- long nowNanos = nanoClock.getAsLong();
+        this.budget = budget;
+        this.nanoClock = nanoClock;
+        this.timers = timers;
+        long nowNanos = nanoClock.getAsLong();
         baseNanos = nowNanos;
         decreaseNanos = nowNanos;
         validationNanos = nowNanos;
@@ -70,7 +81,7 @@ public final class AppendWindow {
 
         /** Records the commit of a request, before its bytes stop being attributed to the tenant. */
         public void recordCommit(long startNanos) {
- long nowNanos = nanoClock.getAsLong();
+            long nowNanos = nanoClock.getAsLong();
             if (!budget.isLight(tenant)) {
                 lightSinceNanos = nowNanos + LIGHT_DURATION_NANOS;
             }

@@ -1,5 +1,4 @@
 package io.epochstore.server.rpc;
-import io.epochstore.server.memory.AppendWindow;
 
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
@@ -39,6 +38,7 @@ import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.listener.ServiceDefinitions;
+import io.epochstore.server.memory.AppendWindow;
 import io.epochstore.server.rpc.append.AppendMethod;
 import io.epochstore.server.rpc.append.OpenWriterCall;
 import io.epochstore.server.rpc.call.Calls;
@@ -73,7 +73,13 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
             Scheduler scheduler,
             Runnable directAppendListener) {
         this.router = router;
-        var append = new AppendMethod(router, appendBudget, new AppendWindow(appendBudget, router.getMetrics()::getNanoTime, scheduler.newSerialExecutor()), allocator, flushExecutor, directAppendListener);
+        var append = new AppendMethod(
+                router,
+                appendBudget,
+                new AppendWindow(appendBudget, router.getMetrics()::getNanoTime, scheduler.newSerialExecutor()),
+                allocator,
+                flushExecutor,
+                directAppendListener);
         var reads = new ReadMethods(router, scheduler);
         this.payloadMethods = ImmutableList.<ServerMethodDefinition<?, ?>>builder()
                 .add(append.createDefinition())

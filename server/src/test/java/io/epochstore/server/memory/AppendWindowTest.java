@@ -1,13 +1,15 @@
 package io.epochstore.server.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.SerialExecutor;
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import java.util.Queue;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.epochstore.core.api.MemoryBudget;
-import org.junit.jupiter.api.Test;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** Models a node that commits 200 MB/s in arrival order, with a base latency of 150 ms. */
 class AppendWindowTest {
@@ -18,22 +20,29 @@ class AppendWindowTest {
 
     private final MemoryBudget budget = MemoryBudget.createStandalone(864 << 20);
     private final Queue<Runnable> timerActions = new ArrayDeque<>();
- private long nowNanos = BASE_LATENCY_NANOS;
- private final AppendWindow window = new AppendWindow(budget, () -> nowNanos, new SerialExecutor() {
- @Override public void execute(Runnable action) { action.run(); }
+    private long nowNanos = BASE_LATENCY_NANOS;
+    private final AppendWindow window = new AppendWindow(budget, () -> nowNanos, new SerialExecutor() {
+        @Override
+        public void execute(Runnable action) {
+            action.run();
+        }
 
- @Override public Cancellable schedule(Duration delay, Runnable action) { timerActions.add(action); return () -> {}; }
- });
+        @Override
+        public Cancellable schedule(Duration delay, Runnable action) {
+            timerActions.add(action);
+            return () -> {};
+        }
+    });
     private final AppendWindow.Sampler heavy = window.createSampler("heavy");
     private final AppendWindow.Sampler light = window.createSampler("light");
-    
 
     @Test
     void lightTenantBoundsTheQueueWithoutIdlingTheNode() {
         light.recordCommit(0);
 
         for (int round = 0; round < 200; round++) {
-            assertThat(runRoundTrip(/* withLightRequest= */ true) * NANOS_PER_BYTE).isBetween(BASE_LATENCY_NANOS, 500_000_000L);
+            assertThat(runRoundTrip(/* withLightRequest= */ true) * NANOS_PER_BYTE)
+                    .isBetween(BASE_LATENCY_NANOS, 500_000_000L);
         }
     }
 
@@ -49,27 +58,27 @@ class AppendWindowTest {
     }
 
     @Test
- void soleTenantIsNotLimitedByItsOwnSamples() {
- heavy.recordCommit(0);
- var _ = runRoundTrip(/* withLightRequest= */ false);
+    void soleTenantIsNotLimitedByItsOwnSamples() {
+        heavy.recordCommit(0);
+        var _ = runRoundTrip(/* withLightRequest= */ false);
 
- assertThat(runRoundTrip(/* withLightRequest= */ false)).isEqualTo(DEMAND_BYTES);
- }
+        assertThat(runRoundTrip(/* withLightRequest= */ false)).isEqualTo(DEMAND_BYTES);
+    }
 
- @Test
- void stalledBytesBlockTheirTenantOnlyBriefly() {
- light.recordCommit(0);
- assertThat(budget.acquire("heavy", 40 << 20)).isCompleted();
- CompletableFuture<Void> availability = window.whenAvailable("heavy", 1);
- assertThat(availability).isNotDone();
+    @Test
+    void stalledBytesBlockTheirTenantOnlyBriefly() {
+        light.recordCommit(0);
+        assertThat(budget.acquire("heavy", 40 << 20)).isCompleted();
+        CompletableFuture<Void> availability = window.whenAvailable("heavy", 1);
+        assertThat(availability).isNotDone();
 
- nowNanos += Duration.ofSeconds(3).toNanos();
- timerActions.remove().run();
+        nowNanos += Duration.ofSeconds(3).toNanos();
+        timerActions.remove().run();
 
- assertThat(availability).isCompleted();
- }
+        assertThat(availability).isCompleted();
+    }
 
- /** Returns how much the heavy tenant could send. */
+    /** Returns how much the heavy tenant could send. */
     private long runRoundTrip(boolean withLightRequest) {
         long sentBytes = 0;
         while (sentBytes < DEMAND_BYTES && budget.tryAcquire("heavy", REQUEST_BYTES, MemoryBudget.Urgency.BULK)) {

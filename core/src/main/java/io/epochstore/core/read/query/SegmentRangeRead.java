@@ -1,5 +1,4 @@
 package io.epochstore.core.read.query;
-import java.util.function.IntConsumer;
 
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentInfo;
@@ -9,6 +8,7 @@ import io.epochstore.core.state.epoch.EpochContext;
 import io.netty.buffer.ByteBuf;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /** Presents a {@link SegmentReader} through the container's API. */
 final class SegmentRangeRead implements RangeRead {

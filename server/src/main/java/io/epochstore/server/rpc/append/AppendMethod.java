@@ -1,11 +1,11 @@
 package io.epochstore.server.rpc.append;
-import io.epochstore.server.memory.AppendWindow;
 
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.server.listener.FrameMethod;
+import io.epochstore.server.memory.AppendWindow;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
@@ -21,7 +21,8 @@ import java.util.concurrent.Executor;
  */
 public record AppendMethod(
         RequestRouter router,
-        MemoryBudget appendBudget, AppendWindow window,
+        MemoryBudget appendBudget,
+        AppendWindow window,
         ByteBufAllocator allocator,
         Executor flushExecutor,
         Runnable directAppendListener) {

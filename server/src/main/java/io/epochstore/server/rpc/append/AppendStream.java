@@ -1,5 +1,4 @@
 package io.epochstore.server.rpc.append;
-import io.epochstore.server.memory.AppendWindow;
 
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -12,6 +11,7 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.listener.CallAccess;
 import io.epochstore.server.listener.CallControl;
+import io.epochstore.server.memory.AppendWindow;
 import io.epochstore.server.rpc.call.RequestRouter;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,13 +25,16 @@ import org.jspecify.annotations.Nullable;
  * a commit together. It waits for the node's append budget, but never for one container. Thread-safe.
  */
 final class AppendStream {
+    /** What an append adds to its tenant's share besides its payload, since it costs as much processor time. */
+    private static final int APPEND_OVERHEAD_BYTES = 1024;
+
     private final AppendMethod method;
     private final RequestRouter router;
     private final CallControl control;
     private final boolean forwarded;
     private final Consumer<List<BatchReplies>> responseSender;
     private final String tenant;
- private final AppendWindow.Sampler sampler;
+    private final AppendWindow.Sampler sampler;
 
     /** Cancelled with the call, so that the budget does not retain ended calls during an outage. */
     private volatile CompletableFuture<Void> budgetAvailability = CompletableFuture.allOf();
@@ -44,7 +47,7 @@ final class AppendStream {
 
     /** The part of what the budget attributes to the tenant that the next flush task takes back. */
     @GuardedBy("this")
-    private long answeredPayloadBytes;
+    private long answeredBytes;
 
     @GuardedBy("this")
     private boolean flushScheduled;
@@ -64,7 +67,7 @@ final class AppendStream {
         this.forwarded = access.forwarded();
         this.responseSender = responseSender;
         this.tenant = control.getMemory().getTenant();
- this.sampler = method.window().createSampler(tenant);
+        this.sampler = method.window().createSampler(tenant);
     }
 
     /** Returns a future that completes when the transport may read the next request. */
@@ -76,8 +79,8 @@ final class AppendStream {
         if (!forwarded) {
             method.directAppendListener().run();
         }
-        int payloadBytes = message.payloads().readableBytes();
-        method.appendBudget().attribute(tenant, payloadBytes);
+        int attributedBytes = message.payloads().readableBytes() + count * APPEND_OVERHEAD_BYTES;
+        method.appendBudget().attribute(tenant, attributedBytes);
         long startNanos = router.getMetrics().getNanoTime();
         int payloadIndex = message.payloads().readerIndex();
         for (int index = 0; index < count; ) {
@@ -99,7 +102,7 @@ final class AppendStream {
                     message.requestIds().subArray(startIndex, index).trimmed(),
                     startNanos);
         }
-        budgetAvailability = method.window().whenAvailable(tenant, payloadBytes);
+        budgetAvailability = method.window().whenAvailable(tenant, attributedBytes);
         return budgetAvailability;
     }
 
@@ -116,7 +119,7 @@ final class AppendStream {
 
     /** The callbacks live until the commit, so they must not reference {@code appends}. */
     private void submitBatch(int containerId, AppendColumns appends, ImmutableLongArray requestIds, long startNanos) {
-        int payloadBytes = appends.getPayloadBytes();
+        int attributedBytes = appends.getPayloadBytes() + requestIds.length() * APPEND_OVERHEAD_BYTES;
         CompletableFuture<AppendResults> outcome;
         try {
             outcome = router.getContainer(containerId).append(appends);
@@ -128,27 +131,27 @@ final class AppendStream {
                 outcome,
                 results -> control.runOrAbort(() -> {
                     router.getMetrics().recordAppendBatch(startNanos);
- sampler.recordCommit(startNanos);
-                    addReplies(new BatchReplies(requestIds, results, toErrors(containerId, results)), payloadBytes);
+                    sampler.recordCommit(startNanos);
+                    addReplies(new BatchReplies(requestIds, results, toErrors(containerId, results)), attributedBytes);
                 }),
                 failure -> control.runOrAbort(() -> addReplies(
-                        BatchReplies.ofError(requestIds, router.toError(containerId, failure)), payloadBytes)));
+                        BatchReplies.ofError(requestIds, router.toError(containerId, failure)), attributedBytes)));
     }
 
     /** The budget resumes other streams, so it is called without the monitor. */
     private void runFlushTask() {
-        long payloadBytes;
+        long attributedBytes;
         synchronized (this) {
-            payloadBytes = answeredPayloadBytes;
-            answeredPayloadBytes = 0;
+            attributedBytes = answeredBytes;
+            answeredBytes = 0;
             flushScheduled = false;
         }
-        method.appendBudget().attribute(tenant, -payloadBytes);
+        method.appendBudget().attribute(tenant, -attributedBytes);
         control.runOrAbort(this::flushReplies);
     }
 
-    private synchronized void addReplies(BatchReplies replies, int payloadBytes) {
-        answeredPayloadBytes += payloadBytes;
+    private synchronized void addReplies(BatchReplies replies, int attributedBytes) {
+        answeredBytes += attributedBytes;
         if (!flushScheduled) {
             flushScheduled = true;
             method.flushExecutor().execute(this::runFlushTask);

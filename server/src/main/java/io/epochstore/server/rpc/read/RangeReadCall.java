@@ -34,8 +34,8 @@ final class RangeReadCall {
     private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
- private static final Duration CHARGE_RETRY_DELAY = Duration.ofMillis(50);
- private static final int MAX_CHARGE_RETRIES = 60;
+    private static final Duration CHARGE_RETRY_DELAY = Duration.ofMillis(50);
+    private static final int MAX_CHARGE_RETRIES = 60;
 
     private final RequestRouter router;
     private final Scheduler scheduler;
@@ -46,8 +46,8 @@ final class RangeReadCall {
     private final ResponseStream<PayloadResponse> responses;
     private long nextOffset;
 
- /** Whether {@code sendAccount} has accepted the latest buffer. */
- private boolean charged;
+    /** Whether {@code sendAccount} has accepted the latest buffer. */
+    private boolean charged;
 
     RangeReadCall(
             RequestRouter router, Scheduler scheduler, ReadRequest request, StreamObserver<PayloadResponse> observer) {
@@ -92,7 +92,8 @@ final class RangeReadCall {
                 sendResponse(List.of(), read.getEndOffset());
             }
             while (nextOffset < read.getEndOffset()) {
-                ByteBuf bytes = scheduler.await(read.readNext(this::awaitCharge)).orElseThrow();
+                ByteBuf bytes =
+                        scheduler.await(read.readNext(this::awaitCharge)).orElseThrow();
                 try {
                     if (nextOffset == request.getOffset()) {
                         router.getMetrics().recordRead(startNanos);
