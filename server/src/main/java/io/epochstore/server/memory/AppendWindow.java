@@ -66,7 +66,7 @@ public final class AppendWindow {
         long nowNanos = nanoClock.getAsLong();
         baseNanos = nowNanos;
         decreaseNanos = nowNanos;
-        validationNanos = nowNanos;
+        validationNanos = nowNanos - VALIDATION_INTERVAL_NANOS;
     }
 
     /** The source of one append stream's samples. */

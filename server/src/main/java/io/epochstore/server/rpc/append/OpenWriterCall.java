@@ -29,8 +29,8 @@ import java.util.stream.IntStream;
 
 /** One {@code OpenWriter} call: splits the items by container, and responds when every container has. */
 public final class OpenWriterCall {
-    /** The heap size of a reply with an error message. */
-    private static final int REPLY_BYTES = 256;
+    /** Covers an item and its reply with an error message. By default, one tenant can hold about 135,000. */
+    private static final int REPLY_BYTES = 464;
 
     private final RequestRouter router;
     private final int itemCount;
