@@ -20,29 +20,17 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Sends all requests of one process to one bucket. Thread-safe.
  *
- * <p>{@link BucketLimits} decides how much is sent, {@link RequestQueue} in which order, and {@link HedgePolicy} when a
- * slow request gets a copy. Retries and copies pass the same queue and limits as first attempts.
+ * <p>{@link BucketLimits} decides how much is sent, {@link RequestQueue} in which order, {@link HedgePolicy} when a slow
+ * request gets a copy, and {@link RetrySchedule} when a failed one is repeated. Both pass the same queue and limits as first attempts.
  *
  * <p>While nothing waits, a request is sent by its caller's thread and completed by the transport's. One timer serves all
  * backoffs, hedge delays and rates. The bucket and the callers' callbacks are never called under the lock.
  */
 public final class StoreScheduler {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StoreScheduler.class);
-
-    private static final int FAILURES_BEFORE_WARNING = 10;
-
-    /** The failures of an append's request that are retried without a backoff. */
-    private static final int IMMEDIATE_RETRY_COUNT = 3;
-
-    /** The backoff of an append's request extends an outage by at most its length divided by this. */
-    private static final int OUTAGE_DIVISOR = 4;
-
     private static final long MIN_TIMER_DELAY_NANOS = 2_000_000;
 
     /** The current use of a bucket, which is {@code rateLimited} if it has throttled recently. */
@@ -65,6 +53,9 @@ public final class StoreScheduler {
 
     @GuardedBy("this")
     private final HedgePolicy hedges;
+
+    @GuardedBy("this")
+    private final RetrySchedule retries;
 
     @GuardedBy("this")
     private long nextSequence;
@@ -91,6 +82,7 @@ public final class StoreScheduler {
         this.environment = environment;
         this.timerExecutor = environment.scheduler().newSerialExecutor();
         this.limits = new BucketLimits(maxConnections, environment.clock().nanoTime());
+        this.retries = new RetrySchedule(environment.random(), environment.clock().nanoTime());
         this.hedges = new HedgePolicy(hedgeDelay, environment.clock().nanoTime());
     }
 
@@ -215,6 +207,7 @@ public final class StoreScheduler {
         synchronized (this) {
             long nowNanos = environment.clock().nanoTime();
             hedges.recordAnswer(attempt, nowNanos);
+            retries.recordAnswer();
             finishRequest(request);
             endAttempt(attempt, throttled ? Kind.THROTTLED : null, nowNanos);
         }
@@ -247,10 +240,12 @@ public final class StoreScheduler {
                 && !(request instanceof Request.Delete)
                 && request.failureCount < request.session.retries.maxAttempts();
         if (retryable && !request.session.closed) {
-            if (request.failureCount == FAILURES_BEFORE_WARNING) {
-                LOGGER.warn("Still retrying after {} attempts: {}", request.failureCount, failure.getMessage());
+            long delayNanos = retries.recordFailure(request, failure, nowNanos);
+            if (delayNanos == 0) {
+                queueNextAttempt(request, nowNanos);
+            } else {
+                delayRequest(request, nowNanos, delayNanos);
             }
-            scheduleRetry(request, nowNanos);
             return null;
         }
         if (request.inFlightCount > 0) {
@@ -259,22 +254,6 @@ public final class StoreScheduler {
         }
         finishRequest(request);
         return retryable ? newClosedException() : failure;
-    }
-
-    @GuardedBy("this")
-    private void scheduleRetry(Request<?> request, long nowNanos) {
-        RetryPolicy retries = request.session.retries;
-        long delayNanos = retries.computeDelayNanos(request.failureCount, environment.random());
-        // Faster retries would shorten the outage that a limited number of attempts survives.
-        if (!request.isForAppend() || !retries.isUnlimited()) {
-            delayRequest(request, nowNanos, delayNanos);
-        } else if (request.failureCount <= IMMEDIATE_RETRY_COUNT) {
-            queueNextAttempt(request, nowNanos);
-        } else {
-            long outageNanos = nowNanos - request.submitNanos;
-            long maxDelayNanos = retries.initialDelay().toNanos() + outageNanos / OUTAGE_DIVISOR;
-            delayRequest(request, nowNanos, Math.min(delayNanos, maxDelayNanos));
-        }
     }
 
     @GuardedBy("this")

@@ -1,0 +1,62 @@
+package io.epochstore.objectstore.scheduler;
+
+import io.epochstore.objectstore.RetryPolicy;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when a failed request to one bucket is repeated. Not thread-safe. */
+final class RetrySchedule {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RetrySchedule.class);
+
+    private static final int FAILURES_BEFORE_WARNING = 10;
+    private static final long WARNING_INTERVAL_NANOS = 10_000_000_000L;
+
+    /** The failures of an append's request that are retried without a backoff, unless there is an outage. */
+    private static final int IMMEDIATE_RETRY_COUNT = 3;
+
+    /** This many consecutive failures of any requests are an outage. */
+    private static final int OUTAGE_FAILURE_COUNT = 16;
+
+    /** The backoff of an append's request extends an outage by at most its length divided by this. */
+    private static final int OUTAGE_DIVISOR = 4;
+
+    private final RandomGenerator random;
+    private long consecutiveFailureCount;
+    private long firstFailureNanos;
+    private long nextWarningNanos;
+
+    RetrySchedule(RandomGenerator random, long nowNanos) {
+        this.random = random;
+        this.nextWarningNanos = nowNanos;
+    }
+
+    void recordAnswer() {
+        consecutiveFailureCount = 0;
+    }
+
+    /** Returns the delay before the next attempt of {@code request}, which may be 0. */
+    long recordFailure(Request<?> request, Throwable failure, long nowNanos) {
+        if (consecutiveFailureCount++ == 0) {
+            firstFailureNanos = nowNanos;
+        }
+        if (request.failureCount >= FAILURES_BEFORE_WARNING && nowNanos - nextWarningNanos >= 0) {
+            nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+            LOGGER.warn("Still retrying after {} attempts: {}", request.failureCount, failure.getMessage());
+        }
+
+        RetryPolicy policy = request.session.retries;
+        // Faster retries would shorten the outage that a limited number of attempts survives.
+        if (!request.isForAppend() || !policy.isUnlimited()) {
+            return policy.computeDelayNanos(request.failureCount, random);
+        }
+        boolean outage = consecutiveFailureCount >= OUTAGE_FAILURE_COUNT;
+        if (!outage && request.failureCount <= IMMEDIATE_RETRY_COUNT) {
+            return 0;
+        }
+        long failingNanos = Math.max(nowNanos - request.submitNanos, outage ? nowNanos - firstFailureNanos : 0);
+        long ceilingNanos = Math.min(
+                policy.maxDelay().toNanos(), policy.initialDelay().toNanos() + failingNanos / OUTAGE_DIVISOR);
+        return random.nextLong(ceilingNanos / 2, ceilingNanos + 1);
+    }
+}
