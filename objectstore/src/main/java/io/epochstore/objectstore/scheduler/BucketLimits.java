@@ -15,6 +15,14 @@ final class BucketLimits {
     /** One DELETE takes the tokens of at most this period, during which log PUTs may have to wait. */
     private static final double DELETE_SECONDS = 0.025;
 
+    /**
+     * A store may accept a DELETE above its limit, and then refuse all writes until that is repaid. So a DELETE of more keys
+     * has at most as many as the store has recently accepted in the following period.
+     */
+    private static final int INITIAL_DELETE_KEYS = 150;
+
+    private static final double PROVEN_DELETE_SECONDS = 0.1;
+
     /** For this long after reads were throttled, throttled writes count against the limit for all requests. */
     private static final long SHARED_LIMIT_NANOS = 10_000_000_000L;
 
@@ -49,11 +57,9 @@ final class BucketLimits {
     }
 
     int getMaxDeleteKeys() {
-        return (int) Math.clamp(getWriteRate() * DELETE_SECONDS, 1, maxDeleteKeys);
-    }
-
-    private double getWriteRate() {
-        return Math.min(writeRate.getRate(), totalRate.getRate());
+        double rate = Math.min(writeRate.getRate(), totalRate.getRate());
+        double provenKeyCount = Math.max(INITIAL_DELETE_KEYS, writeRate.getAcceptedRate() * PROVEN_DELETE_SECONDS);
+        return (int) Math.clamp(Math.min(rate * DELETE_SECONDS, provenKeyCount), 1, maxDeleteKeys);
     }
 
     void refillTokens(long nowNanos, long appendWaitNanos) {

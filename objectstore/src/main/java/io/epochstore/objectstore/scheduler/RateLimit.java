@@ -70,6 +70,10 @@ final class RateLimit {
         return rate;
     }
 
+    double getAcceptedRate() {
+        return acceptedRate;
+    }
+
     boolean isLimited() {
         return rate < MAX_RATE;
     }

@@ -55,8 +55,8 @@ final class RetrySchedule {
             return 0;
         }
         long failingNanos = Math.max(nowNanos - request.submitNanos, outage ? nowNanos - firstFailureNanos : 0);
-        long ceilingNanos = Math.min(
-                policy.maxDelay().toNanos(), policy.initialDelay().toNanos() + failingNanos / OUTAGE_DIVISOR);
+        long ceilingNanos =
+                Math.min(policy.maxDelay().toNanos(), policy.initialDelay().toNanos() + failingNanos / OUTAGE_DIVISOR);
         return random.nextLong(ceilingNanos / 2, ceilingNanos + 1);
     }
 }

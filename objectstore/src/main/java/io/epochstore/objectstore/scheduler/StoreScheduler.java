@@ -82,7 +82,8 @@ public final class StoreScheduler {
         this.environment = environment;
         this.timerExecutor = environment.scheduler().newSerialExecutor();
         this.limits = new BucketLimits(maxConnections, environment.clock().nanoTime());
-        this.retries = new RetrySchedule(environment.random(), environment.clock().nanoTime());
+        this.retries =
+                new RetrySchedule(environment.random(), environment.clock().nanoTime());
         this.hedges = new HedgePolicy(hedgeDelay, environment.clock().nanoTime());
     }
 
