@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
 /** Lists and changes a cluster's buckets. The commands use only the store, where nodes find each change. */
 @Command(name = "bucket", description = "List, add, replace and retire buckets. The cluster may be running.")
 public final class BucketCommands {
-    private static final String CLIENT_NAME = "bucket";
+    static final String CLIENT_NAME = "bucket";
 
     private record Row(int index, String role, String state, String uri) {}
 
@@ -65,6 +65,28 @@ public final class BucketCommands {
                 List.of(),
                 store,
                 printer);
+    }
+
+    @Command(name = "replace", description = "Add a log bucket in place of another, which may be lost, and retire that one.")
+    void replaceBucket(
+            @Mixin StoreOption store,
+            @Mixin BucketSafetyOption safety,
+            @Mixin RetirementOptions retirement,
+            @Mixin ResultPrinter printer,
+            @Parameters(paramLabel = "INDEX", description = "The log bucket to retire.") int index,
+            @Parameters(paramLabel = "URI", description = "An empty bucket.") String uri) {
+        var _ = changeBuckets(store, safety, Role.LOG, List.of(StoreUri.parse(uri)), List.of(index));
+        printBuckets(retirement.completeRetirement(store, List.of(index)), List.of(), store, printer);
+    }
+
+    @Command(name = "retire", description = "Retire all log buckets, or continue a retirement.")
+    void retireBuckets(
+            @Mixin StoreOption store,
+            @Mixin RetirementOptions retirement,
+            @Mixin ResultPrinter printer,
+            @Parameters(paramLabel = "INDEX", arity = "1..*", split = ",", description = "The log buckets.") List<Integer> indexes) {
+        var _ = editBuckets(store, (editor, _) -> editor.changeBuckets(Role.LOG, List.of(), indexes));
+        printBuckets(retirement.completeRetirement(store, indexes), List.of(), store, printer);
     }
 
     @Command(name = "relocate", description = "In a copy of the store, record where the copy of an added bucket is.")

@@ -1,5 +1,6 @@
 package io.epochstore.cli.store;
 
+import org.slf4j.LoggerFactory;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.cli.config.StoreOption;
@@ -44,11 +45,9 @@ record ClusterStore(
             ClusterRecord cluster = ClusterRecord.load(stores.getRetryingBuckets(), Rereader.withBackoff(environment));
             var buckets = new MonitoredBuckets(cluster, stores.getBuckets(), stores::openBucket, environment);
             buckets.loadRecord();
-            return new ClusterStore(
-                    stores,
-                    buckets.getRetryingStore(),
-                    buckets,
-                    buckets.findUnusableBuckets(VERIFICATION_TIMEOUT),
+            List<Integer> unusable = buckets.findUnusableBuckets(VERIFICATION_TIMEOUT);
+            unusable.forEach(index -> LoggerFactory.getLogger(ClusterStore.class).warn("Continuing without bucket {}, whose objects are neither read nor listed", index));
+            return new ClusterStore(stores, buckets.getRetryingStore(), buckets, unusable,
                     cluster,
                     environment);
         } catch (RuntimeException failure) {

@@ -1,5 +1,7 @@
 package io.epochstore.core.tools.fsck;
 
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -68,9 +70,15 @@ final class SystemChunkCheck {
                     .toList();
             Queue<SystemChunkKey> seals = new ConcurrentLinkedQueue<>();
             intact &= context.verifyAll(keys, key -> verifyEpochRecord(key, seals), SystemChunkCheck::isUnrepaired);
-            context.verifyAll(List.copyOf(seals), this::verifySeal, SystemChunkCheck::isUnrepaired);
+            context.verifyAll(seals.stream().filter(this::isInListedBucket).toList(), this::verifySeal, SystemChunkCheck::isUnrepaired);
         }
         return intact;
+    }
+
+    /** The seals in a log bucket that is retired or down cannot be read. */
+    private boolean isInListedBucket(ChunkKey key) {
+        BucketDirectory buckets = store.buckets();
+        return buckets.getRecord().getRole(key.bucket()) == BucketRecord.Role.CHUNK || buckets.getListedBuckets().contains(key.bucket());
     }
 
     private long verifyLogChunk(LogHeader header) {
