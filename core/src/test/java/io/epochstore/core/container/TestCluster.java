@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Append;
@@ -78,7 +79,7 @@ final class TestCluster {
     private final Map<String, ContainerRuntime> nodes = new LinkedHashMap<>();
     private final List<Container> containers = new ArrayList<>();
     private final SkewedClock nodeClock;
-    private Function<ObjectStore, BucketDirectory> openDirectory = BucketDirectory::ofSingleBucket;
+    private BiFunction<ObjectStore, Environment, BucketDirectory> openDirectory = (objects, _) -> BucketDirectory.ofSingleBucket(objects);
 
     private TestCluster(Simulation simulation, Environment environment, ContainerConfig config) {
         this.simulation = simulation;
@@ -176,7 +177,7 @@ final class TestCluster {
                         nodeId,
                         _ -> new ContainerRuntime(
                                 nodeEnvironment,
-                                openDirectory.apply(store.connect(nodeId, nodeEnvironment, allocator)),
+                                openDirectory.apply(store.connect(nodeId, nodeEnvironment, allocator), nodeEnvironment),
                                 allocator,
                                 CLUSTER,
                                 nodeId,

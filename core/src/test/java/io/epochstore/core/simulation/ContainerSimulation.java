@@ -1,5 +1,6 @@
 package io.epochstore.core.simulation;
 
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
@@ -205,7 +206,7 @@ final class ContainerSimulation {
         if (choices.drawOneIn(2)) {
             waitUntil(
                     "collect in the background",
-                    () -> monitor.findDataKeys().isEmpty() && !checkStore().hasProblems());
+                    () -> findDataKeys().isEmpty() && !checkStore().hasProblems());
         } else {
             // One audit is complete only if no zombie writes after its listing.
             waitUntil("zombies terminate", this::probeZombies);
@@ -216,7 +217,7 @@ final class ContainerSimulation {
             });
         }
         recordStoreCheck(true);
-        monitor.findDataKeys().forEach(key -> history.addEvent(new DataRemained(key.format())));
+        findDataKeys().forEach(key -> history.addEvent(new DataRemained(key.format())));
     }
 
     /** Sends each zombie a query, which must make it terminate. Returns true if there was no zombie. */
@@ -291,6 +292,10 @@ final class ContainerSimulation {
         return true;
     }
 
+    private List<ChunkKey> findDataKeys() {
+        return monitor.findDataKeys().stream().filter(key -> !cluster.getBuckets().isRetired(key.format())).toList();
+    }
+
     private boolean hasDamagedContainer() {
         return cluster.getLiveInstances().stream()
                 .anyMatch(instance -> instance.container().getStatus().state() == ContainerStatus.State.DAMAGED);
@@ -305,6 +310,8 @@ final class ContainerSimulation {
         var copy = new InMemoryObjectStore(simulation::getTimeMillis);
         copy.getObjects().putAll(store.getBackingStore().getObjects());
         cluster.getLostObjects().copyReportableObjects(copy);
+        // A retired bucket is emptied. Its seals stay, because this check does not know the buckets.
+        copy.getObjects().entrySet().removeIf(object -> cluster.getBuckets().isRetired(object.getKey()) && !monitor.isPermanent(object.getKey()));
         return new Fsck(copy, cluster.getClusterRecord(), environment, FsckOptions.FULL).run();
     }
 }

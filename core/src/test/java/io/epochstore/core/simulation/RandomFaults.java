@@ -89,13 +89,14 @@ final class RandomFaults {
                 clocks.stepRandomClock();
             }
             losses.runStep();
-            cluster.getBuckets().runStep();
+            cluster.getBuckets().runStep(run);
             outages.removeIf(outage -> outage.endMillis() <= simulation.getTimeMillis());
             if (choices.drawOneIn(stepsPerOutage)) {
                 outages.add(drawOutage());
             }
             run.scheduler().sleep(choices.drawDuration(10, 500));
         }
+        cluster.getBuckets().endTemporaryFault();
         readFaults.endFaults();
         run.store()
                 .setFaultInjector(request -> cluster.getBuckets()

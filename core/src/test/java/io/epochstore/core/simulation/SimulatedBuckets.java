@@ -1,125 +1,110 @@
 package io.epochstore.core.simulation;
 
+import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.bucket.BucketConnector;
 import io.epochstore.core.format.layout.BucketDirectory;
-import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.bucket.BucketEditor;
 import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.BucketRecords;
+import io.netty.buffer.ByteBuf;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.core.format.layout.ClusterRecord;
+import java.util.Collections;
+import io.epochstore.core.tools.inspect.ContainerInspector;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.objectstore.CreateResult;
+import java.time.Duration;
+import io.epochstore.runtime.Environment;
 import io.epochstore.objectstore.ForwardingObjectStore;
+import java.util.HashMap;
+import io.epochstore.objectstore.InMemoryObjectStore;
+import java.util.stream.IntStream;
+import java.util.List;
 import io.epochstore.objectstore.ListPage;
+import java.util.Map;
+import io.epochstore.core.bucket.MonitoredBuckets;
+import org.jspecify.annotations.Nullable;
+import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import java.util.Optional;
 import io.epochstore.simulator.RandomChoices;
+import io.epochstore.core.tools.inspect.RetirementCheck;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import io.netty.buffer.Unpooled;
+import io.epochstore.core.format.layout.BucketRecord.Role;
+import io.epochstore.core.format.layout.BucketRecord.State;
 
 /**
- * The buckets of a run, and their faults. A key names its bucket, so one simulated store holds them all. Log buckets fail in
- * turn, chunk buckets become slow, and the nodes' opinion of both is late or wrong.
+ * The buckets of a run, their faults, and an operator who changes them. A key names its bucket, so one simulated store holds
+ * the objects of all containers. Log buckets fail in turn, and any bucket may be slow or down for a while.
  */
 public final class SimulatedBuckets {
     /** Set {@code simulation.logBuckets} to 0, 1 or 3 for runs that all have that many. */
     private static final int FIXED_LOG_BUCKET_COUNT = Integer.getInteger("simulation.logBuckets", -1);
 
     private static final int NO_BUCKET = Integer.MIN_VALUE;
-    private static final int STEPS_PER_CHANGE = 20;
-    private static final Duration DETECTION_DELAY = Duration.ofMillis(600);
+    private static final int STEPS_PER_FAULT = 20;
+    private static final int STEPS_PER_CHANGE = 100;
+    private static final StoreFault FAILURE = new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT);
+    private static final TemporaryFault NO_FAULT = new TemporaryFault(NO_BUCKET, FAILURE, 0);
 
     private final Simulation simulation;
     private final RandomChoices choices;
-    private final BucketRecord finalRecord;
-    private BucketRecord currentRecord;
-    private int failedBucket = NO_BUCKET;
-    private int unreachableBucket = NO_BUCKET;
-    private int slowBucket = NO_BUCKET;
+    private final ClusterRecord cluster;
+    private final Environment operator;
+    private final BucketEditor editor;
+
+    /** The objects of each bucket that belong to no container. */
+    private final Map<Integer, InMemoryObjectStore> clusterObjects = new HashMap<>();
+
+    private BucketRecord latestRecord;
+    private int plannedLogBucketCount;
+    private int lostBucket = NO_BUCKET;
+    private TemporaryFault temporaryFault = NO_FAULT;
+
+    private record TemporaryFault(int bucket, StoreFault fault, long endMillis) {}
 
     public SimulatedBuckets(Simulation simulation, int formatBucketCount, int logBucketCount) {
         this.simulation = simulation;
-        this.choices = new RandomChoices(simulation.newRandom());
-        var logBucket = new BucketRecord.AddedBucket(
-                SimulatedCluster.CLUSTER_ID,
-                BucketRecord.Role.LOG,
-                BucketRecord.State.ACTIVE,
-                "log",
-                new BucketRecord.Origin("bucket", List.of()));
-        currentRecord = BucketRecord.createInitial(formatBucketCount);
-        finalRecord = logBucketCount == 0
-                ? currentRecord
-                : new BucketRecord(1, formatBucketCount, Collections.nCopies(logBucketCount, logBucket));
-        currentRecord = finalRecord;
+        choices = new RandomChoices(simulation.newRandom());
+        cluster = new ClusterRecord(SimulatedCluster.CLUSTER_ID, 1, Collections.nCopies(formatBucketCount, "bucket"));
+        for (int index = 0; index < formatBucketCount; index++) {
+            getClusterObjects(index).create(ClusterRecord.KEY, Unpooled.wrappedBuffer(new byte[1]));
+        }
+        operator = simulation.startProcess("operator").getEnvironment();
+        var noObjects = new InMemoryObjectStore(() -> 0);
+        editor = new BucketEditor(cluster, openFormatBuckets(noObjects, operator), createConnector(noObjects, operator), operator);
+        latestRecord = editor.readRecord();
+        addBuckets(Role.LOG, logBucketCount, List.of());
     }
 
     /** Returns a random layout, whose log buckets are sometimes added during the run. */
     static SimulatedBuckets drawLayout(Simulation simulation, RandomChoices choices) {
         int formatBucketCount = choices.drawElement(List.of(1, 3));
-        var buckets = new SimulatedBuckets(
-                simulation,
-                formatBucketCount,
-                FIXED_LOG_BUCKET_COUNT < 0 ? choices.drawElement(List.of(0, 0, 0, 1, 3, 3)) : FIXED_LOG_BUCKET_COUNT);
-        if (choices.drawOneIn(4)) {
-            buckets.currentRecord = BucketRecord.createInitial(formatBucketCount);
-        }
+        int logBucketCount = FIXED_LOG_BUCKET_COUNT < 0 ? choices.drawElement(List.of(0, 0, 0, 1, 3, 3)) : FIXED_LOG_BUCKET_COUNT;
+        int initialCount = choices.drawOneIn(4) ? 0 : logBucketCount;
+        var buckets = new SimulatedBuckets(simulation, formatBucketCount, initialCount);
+        buckets.plannedLogBucketCount = logBucketCount - initialCount;
         return buckets;
     }
 
-    /** Returns the directory of a node that reaches every bucket through {@code objects}. */
-    public BucketDirectory openDirectory(ObjectStore objects) {
-        return new BucketDirectory() {
-            @Override
-            public BucketRecord getRecord() {
-                return currentRecord;
-            }
-
-            @Override
-            public BucketRecord requireRecord(int number, ObjectStore unused) {
-                return currentRecord;
-            }
-
-            @Override
-            public ObjectStore getBucket(int index) {
-                return new ForwardingObjectStore(objects) {
-                    @Override
-                    public ListPage list(String prefix, @Nullable String cursor) {
-                        ListPage page = delegate.list(prefix, cursor);
-                        return new ListPage(
-                                page.objects().stream()
-                                        .filter(entry -> locate(entry.key()) == index)
-                                        .toList(),
-                                page.nextCursor());
-                    }
-                };
-            }
-
-            @Override
-            public List<Integer> getListedBuckets() {
-                return currentRecord.listInUse().stream()
-                        .filter(this::isReachable)
-                        .toList();
-            }
-
-            @Override
-            public int chooseChunkBucket() {
-                return getFormatBucketCount() == 1
-                        ? HASHED
-                        : choices.drawElement(currentRecord.listActive(BucketRecord.Role.CHUNK).stream()
-                                .filter(this::isHealthy)
-                                .toList());
-            }
-
-            @Override
-            public boolean isReachable(int bucket) {
-                return bucket != unreachableBucket;
-            }
-
-            @Override
-            public boolean isHealthy(int bucket) {
-                return isReachable(bucket) && bucket != slowBucket;
-            }
-        };
+    /** Returns the directory of a node that reaches the objects of all containers through {@code objects}. */
+    public BucketDirectory openDirectory(ObjectStore objects, Environment node) {
+        var directory = new MonitoredBuckets(cluster, openFormatBuckets(objects, node), createConnector(objects, node), node);
+        // A node starts within one step of the simulation, so its first reads can neither wait nor fail.
+        TemporaryFault suspended = temporaryFault;
+        temporaryFault = NO_FAULT;
+        directory.loadRecord();
+        temporaryFault = suspended;
+        tickRepeatedly(directory, node.scheduler().newSerialExecutor());
+        return directory;
     }
 
     /** A node divides its connections between this many buckets. */
@@ -128,32 +113,147 @@ public final class SimulatedBuckets {
     }
 
     Optional<StoreFault> chooseFault(StoreRequest request) {
-        return BucketLayout.parseBucket(request.key()) == failedBucket
-                ? Optional.of(new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT))
-                : Optional.empty();
+        return request.operation() == StoreRequest.Operation.LIST ? Optional.empty() : findFault(locate(request.key()));
     }
 
-    void runStep() {
-        if (choices.drawOneIn(4 * STEPS_PER_CHANGE)) {
-            currentRecord = finalRecord;
+    void runStep(RunContext run) {
+        List<Integer> logBuckets = latestRecord.listActive(Role.LOG);
+        if (logBuckets.size() > 1 && choices.drawOneIn(STEPS_PER_FAULT)) {
+            lostBucket = choices.drawOneIn(4) ? NO_BUCKET : choices.drawElement(logBuckets);
         }
-        if (currentRecord.formatBucketCount() > 1 && choices.drawOneIn(STEPS_PER_CHANGE)) {
-            slowBucket = choices.random().nextInt(currentRecord.getBucketCount());
+        if (latestRecord.getBucketCount() > 1 && simulation.getTimeMillis() >= temporaryFault.endMillis() && choices.drawOneIn(STEPS_PER_FAULT)) {
+            temporaryFault = new TemporaryFault(
+                    choices.drawElement(latestRecord.listInUse()),
+                    choices.drawOneIn(3) ? FAILURE : new StoreFault.Delay(choices.drawDuration(200, 1000)),
+                    simulation.getTimeMillis() + choices.drawMagnitude(2000, 12_000));
         }
-        List<Integer> logBuckets = currentRecord.listActive(BucketRecord.Role.LOG);
-        if (logBuckets.size() > 1 && choices.drawOneIn(STEPS_PER_CHANGE)) {
-            failBucket(choices.drawOneIn(4) ? NO_BUCKET : choices.drawElement(logBuckets));
+        if (plannedLogBucketCount > 0 && choices.drawOneIn(STEPS_PER_CHANGE)) {
+            addBuckets(Role.LOG, plannedLogBucketCount, List.of());
+            plannedLogBucketCount = 0;
+        } else if (!logBuckets.isEmpty() && choices.drawOneIn(2 * STEPS_PER_CHANGE)) {
+            addBuckets(Role.LOG, 1, List.of(logBuckets.contains(lostBucket) ? lostBucket : choices.drawElement(logBuckets)));
+        } else if (choices.drawOneIn(10 * STEPS_PER_CHANGE)) {
+            addBuckets(Role.CHUNK, 1, List.of());
         }
+        for (int index : latestRecord.listInUse()) {
+            if (latestRecord.getState(index) == State.RETIRING && choices.drawOneIn(3) && !isNeeded(index, run)) {
+                latestRecord = editor.completeRetirement(index);
+                run.history().getRarePaths().add(RarePath.LOG_BUCKET_RETIRED);
+            }
+        }
+    }
+
+    /** Ends the faults that stop containers. */
+    void endTemporaryFault() {
+        temporaryFault = NO_FAULT;
     }
 
     /** Ends the outage of a log bucket. Until then, the cluster must work as if that bucket were lost. */
     void restoreBucket() {
-        failBucket(NO_BUCKET);
-        unreachableBucket = NO_BUCKET;
+        lostBucket = NO_BUCKET;
     }
 
-    private void failBucket(int bucket) {
-        failedBucket = bucket;
-        simulation.schedule(DETECTION_DELAY, () -> unreachableBucket = failedBucket);
+    /** A bucket's URI is its index. */
+    private void addBuckets(Role role, int count, List<Integer> retiringIndexes) {
+        int firstIndex = latestRecord.getBucketCount();
+        latestRecord = editor.changeBuckets(role, IntStream.range(firstIndex, firstIndex + count).mapToObj(Integer::toString).toList(), retiringIndexes);
+    }
+
+    private boolean isNeeded(int bucket, RunContext run) {
+        try {
+            return run.cluster().getContainerIds().stream()
+                    .map(containerId -> new ContainerStore(run.store().getBackingStore(), cluster.clusterId(), containerId))
+                    .map(store -> new ContainerInspector(store, operator.withScheduler(run.scheduler()), new BlockCache(0)))
+                    .anyMatch(inspector -> RetirementCheck.needsBucket(inspector, bucket, latestRecord.number()));
+        } catch (CorruptObjectException _) {
+            return true;
+        }
+    }
+
+    /** Returns whether {@code key} is in a bucket that the operator may have emptied. */
+    boolean isRetired(String key) {
+        return latestRecord.isRetired(locate(key));
+    }
+
+    private static void tickRepeatedly(MonitoredBuckets directory, SerialExecutor executor) {
+        var _ = executor.schedule(MonitoredBuckets.TICK_INTERVAL, () -> {
+            directory.onTick(false);
+            tickRepeatedly(directory, executor);
+        });
+    }
+
+    private Optional<StoreFault> findFault(int bucket) {
+        if (bucket == lostBucket) {
+            return Optional.of(FAILURE);
+        }
+        return bucket == temporaryFault.bucket() && simulation.getTimeMillis() < temporaryFault.endMillis() ? Optional.of(temporaryFault.fault()) : Optional.empty();
+    }
+
+    private int locate(String key) {
+        return BucketLayout.of(cluster.bucketNames().size()).locate(key);
+    }
+
+    private InMemoryObjectStore getClusterObjects(int index) {
+        return clusterObjects.computeIfAbsent(index, _ -> new InMemoryObjectStore(() -> 0));
+    }
+
+    private List<BucketView> openFormatBuckets(ObjectStore objects, Environment environment) {
+        return IntStream.range(0, cluster.bucketNames().size()).mapToObj(index -> new BucketView(objects, index, environment.scheduler())).toList();
+    }
+
+    private BucketConnector createConnector(ObjectStore objects, Environment environment) {
+        return uri -> new BucketView(objects, Integer.parseInt(uri), environment.scheduler());
+    }
+
+    /** One bucket. The simulated store applies the faults to the requests whose keys tell their bucket. */
+    private final class BucketView extends ForwardingObjectStore {
+        private final int index;
+        private final Scheduler scheduler;
+
+        BucketView(ObjectStore objects, int index, Scheduler scheduler) {
+            super(objects);
+            this.index = index;
+            this.scheduler = scheduler;
+        }
+
+        @Override
+        public CreateResult create(String key, ByteBuf content) {
+            return selectStore(key).create(key, content);
+        }
+
+        @Override
+        public Optional<ObjectContent> read(String key, ByteRange range) {
+            return selectStore(key).read(key, range);
+        }
+
+        @Override
+        public ListPage list(String prefix, @Nullable String cursor) {
+            applyFault();
+            ListPage page = delegate.list(prefix, cursor);
+            return new ListPage(page.objects().stream().filter(entry -> locate(entry.key()) == index).toList(), page.nextCursor());
+        }
+
+        @Override
+        public String getName() {
+            return Integer.toString(index);
+        }
+
+        private ObjectStore selectStore(String key) {
+            if (!key.startsWith(ClusterRecord.KEY) && !key.startsWith(BucketRecords.KEY_PREFIX)) {
+                return delegate;
+            }
+            applyFault();
+            return getClusterObjects(index);
+        }
+
+        private void applyFault() {
+            StoreFault fault = scheduler.equals(operator.scheduler()) ? null : findFault(index).orElse(null);
+            if (fault instanceof StoreFault.Delay(Duration delay)) {
+                scheduler.sleep(delay);
+            } else if (fault != null) {
+                scheduler.sleep(Duration.ofMillis(10));
+                throw new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, "bucket " + index + " is down");
+            }
+        }
     }
 }

@@ -280,7 +280,7 @@ final class SimulatedCluster {
                 allocator,
                 new ContainerRuntime(
                         process.getEnvironment(),
-                        buckets.openDirectory(objects),
+                        buckets.openDirectory(objects, process.getEnvironment()),
                         allocator,
                         clusterRecord,
                         process.getName(),

@@ -63,6 +63,10 @@ final class StoreMonitor {
         }
     }
 
+    boolean isPermanent(String key) {
+ return permanentKeys.contains(parseKey(key));
+}
+
     /** Returns the stored log, pack and segment chunks. */
     List<ChunkKey> findDataKeys() {
         return objects.getObjects().keySet().stream()
