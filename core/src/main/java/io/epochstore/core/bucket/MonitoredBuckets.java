@@ -263,7 +263,7 @@ public final class MonitoredBuckets implements BucketDirectory {
     }
 
     private Entry addEntry(int index) {
-        var verifier = new VerifyingBucket(index, () -> openAddedBucket(index));
+        var verifier = new VerifyingBucket(() -> getListedBuckets().contains(index), () -> openAddedBucket(index));
         var entry = new Entry(new MonitoredBucket(verifier, environment), verifier);
         return Objects.requireNonNullElse(entries.compareAndExchange(index, null, entry), entry);
     }

@@ -1,5 +1,6 @@
 package io.epochstore.core.bucket;
 
+import java.util.function.BooleanSupplier;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
@@ -21,15 +22,15 @@ import org.jspecify.annotations.Nullable;
  * report committed slots as absent, and accept seals for them. Thread-safe.
  */
 final class VerifyingBucket implements ObjectStore {
-    private final int index;
+    private final BooleanSupplier isListed;
     private final Supplier<ObjectStore> openAndVerify;
 
     private volatile @Nullable ObjectStore verified;
     private volatile boolean retired;
 
     /** {@code openAndVerify} blocks, and throws {@link ObjectStoreException} unless the bucket has the recorded identity. */
-    VerifyingBucket(int index, Supplier<ObjectStore> openAndVerify) {
-        this.index = index;
+    VerifyingBucket(BooleanSupplier isListed, Supplier<ObjectStore> openAndVerify) {
+        this.isListed = isListed;
         this.openAndVerify = openAndVerify;
     }
 
@@ -42,14 +43,17 @@ final class VerifyingBucket implements ObjectStore {
         verified = null;
     }
 
-    /** Ends all requests to the bucket. Deletions then succeed, so that its marks disappear. */
+    /**
+     * Ends all requests to the bucket. Only fenced epochs had slots in it, so every key then acts like one that a successor
+     * has sealed and collected: a create finds it present, and a read absent.
+     */
     void retire() {
         retired = true;
     }
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        return requireBucket().create(key, content);
+        return retired ? CreateResult.ALREADY_EXISTS : requireBucket().create(key, content);
     }
 
     @Override
@@ -62,7 +66,7 @@ final class VerifyingBucket implements ObjectStore {
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        return requireBucket().read(key, range);
+        return retired ? Optional.empty() : requireBucket().read(key, range);
     }
 
     @Override
@@ -80,7 +84,8 @@ final class VerifyingBucket implements ObjectStore {
 
     @Override
     public ListPage list(String prefix, @Nullable String cursor) {
-        return retired ? new ListPage(List.of(), null) : requireBucket().list(prefix, cursor);
+        // This ends the retries of a listing that began before the bucket failed.
+return isListed.getAsBoolean() ? requireBucket().list(prefix, cursor) : new ListPage(List.of(), null);
     }
 
     /** Only the format buckets tell the time, so that all nodes use the same clocks. */
@@ -90,9 +95,7 @@ final class VerifyingBucket implements ObjectStore {
     }
 
     private ObjectStore requireBucket() {
-        if (retired) {
-            throw new ObjectStoreException(ObjectStoreException.Kind.REJECTED, "bucket " + index + " is retired");
-        }
+        
         ObjectStore bucket = verified;
         if (bucket == null) {
             bucket = openAndVerify.get();

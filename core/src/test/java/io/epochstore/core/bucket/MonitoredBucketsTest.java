@@ -1,5 +1,6 @@
 package io.epochstore.core.bucket;
 
+import io.epochstore.objectstore.CreateResult;
 import static io.epochstore.core.bucket.BucketFixture.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -114,7 +115,7 @@ class MonitoredBucketsTest {
     }
 
     @Test
-    void retiredBucketConfirmsDeletionsWithoutARequest() {
+    void retiredBucketConfirmsDeletionsAndNoCreate() {
         runScenario(1, fixture -> {
             fixture.editor.changeBuckets(Role.LOG, List.of("lost"), List.of());
             fixture.setFailing("lost", true);
@@ -128,7 +129,8 @@ class MonitoredBucketsTest {
             assertThat(buckets.isReachable(1)).isTrue();
             assertThat(buckets.getStore().delete(List.of("key.b1")).deletedKeys())
                     .containsExactly("key.b1");
-            assertThatThrownBy(() -> buckets.getStore().exists("key.b1")).hasMessageContaining("retired");
+            assertThat(buckets.getStore().create("key.b1", Unpooled.wrappedBuffer(new byte[1]))).isEqualTo(CreateResult.ALREADY_EXISTS);
+assertThat(buckets.getStore().exists("key.b1")).isFalse();
         });
     }
 

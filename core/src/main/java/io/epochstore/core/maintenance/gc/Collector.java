@@ -1,5 +1,6 @@
 package io.epochstore.core.maintenance.gc;
 
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BucketDirectory;
@@ -106,7 +107,7 @@ public final class Collector {
     private Duration runPass() {
         long previousCount = collectedCount.get();
         try {
-            return collectBatch() == BatchResult.FULL ? Duration.ZERO : drawInterval();
+            return collectBatch(this::isReachable) == BatchResult.FULL ? Duration.ZERO : drawInterval();
         } catch (ObjectStoreException failure) {
             if (!failure.isRetryable() || collectedCount.get() == previousCount) {
                 throw failure;
@@ -125,7 +126,7 @@ public final class Collector {
         List<GarbageRange> ranges = context.host().getDurableVersion().journal().garbage();
         collectWhile(version -> ranges.stream()
                 .flatMap(GarbageRange::streamKeys)
-                .filter(this::isReachable)
+                .filter(this::isRequired)
                 .anyMatch(version.journal()::isMarked));
     }
 
@@ -135,12 +136,17 @@ public final class Collector {
         collectWhile(version -> version.metadata()
                 .scanGarbage()
                 .takeWhile(row -> row.sequence() < endSequence)
-                .anyMatch(row -> isReachable(row.key())));
+                .anyMatch(row -> isRequired(row.key())));
     }
 
     private boolean isReachable(ChunkKey key) {
         BucketDirectory buckets = context.store().buckets();
         return buckets.isReachable(buckets.locate(key.format()));
+    }
+
+    /** A requested collection must not report success for marks that remain, except in a log bucket, which may be lost. */
+    private boolean isRequired(ChunkKey key) {
+        return context.store().buckets().getRecord().getRole(key.bucket()) == BucketRecord.Role.CHUNK || isReachable(key);
     }
 
     private void collectWhile(Predicate<DurableVersion> hasMarks) {
@@ -156,7 +162,7 @@ public final class Collector {
         while (true) {
             long previousCount = collectedCount.get();
             try {
-                return collectBatch();
+                return collectBatch(this::isRequired);
             } catch (ObjectStoreException failure) {
                 failedAttempts = collectedCount.get() > previousCount ? 0 : failedAttempts + 1;
                 if (!failure.isRetryable() || failedAttempts == MAX_ATTEMPTS_WITHOUT_PROGRESS) {
@@ -167,11 +173,11 @@ public final class Collector {
         }
     }
 
-    private BatchResult collectBatch() {
-        return batches.runBatch(this::collectRows, BatchResult.FULL);
+    private BatchResult collectBatch(Predicate<ChunkKey> isDeletable) {
+        return batches.runBatch(maxRows -> collectRows(maxRows, isDeletable), BatchResult.FULL);
     }
 
-    private BatchResult collectRows(int maxRows) {
+    private BatchResult collectRows(int maxRows, Predicate<ChunkKey> isDeletable) {
         if (updateBacklog().chunkCount() == 0) {
             nextSequence = 0;
             return BatchResult.EMPTY;
@@ -180,7 +186,7 @@ public final class Collector {
         int maxJournalKeys = Math.max(maxRows, ObjectStore.MAX_DELETE_KEYS);
         DeletionBatch batch = context.host()
                 .readDurable(version ->
-                        DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, maxRows, this::isReachable));
+                        DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, maxRows, isDeletable));
         if (batch.isEmpty() && nextSequence == 0) {
             return BatchResult.EMPTY;
         }
