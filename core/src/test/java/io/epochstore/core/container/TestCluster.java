@@ -129,8 +129,10 @@ final class TestCluster {
     }
 
     /** Gives later nodes several buckets. The log buckets follow the format buckets. */
-    void useBuckets(int formatBucketCount, int logBucketCount) {
-        openDirectory = new SimulatedBuckets(simulation, formatBucketCount, logBucketCount)::openDirectory;
+    SimulatedBuckets useBuckets(int formatBucketCount, int logBucketCount) {
+        var buckets = new SimulatedBuckets(simulation, formatBucketCount, logBucketCount);
+openDirectory = buckets::openDirectory;
+return buckets;
     }
 
     /** Writes a first epoch whose tables hold {@code segment} and {@code extents}, but none of their chunks. */

@@ -143,13 +143,18 @@ public final class SimulatedBuckets {
         }
     }
 
+    /** Fails the probes and listings of {@code bucket}, and the requests for which {@link #chooseFault} is asked. */
+    public void loseBucket(int bucket) {
+        lostBucket = bucket;
+    }
+
     /** Ends the faults that stop containers. */
     void endTemporaryFault() {
         temporaryFault = NO_FAULT;
     }
 
     /** Ends the outage of a log bucket. Until then, the cluster must work as if that bucket were lost. */
-    void restoreBucket() {
+    public void restoreBucket() {
         lostBucket = NO_BUCKET;
     }
 

@@ -30,7 +30,8 @@ record Disruption(int containerId, Category category, Interval interval, Optiona
         }
         for (Takeover takeover : findUnexplained(takeovers, disruptions)) {
             if (takeover.planned()) {
-                disruptions.add(attributeMove(takeover, faults));
+                Interval interval = new Interval(takeover.assignedMicros(), takeover.servingMicros());
+disruptions.add(new Disruption(takeover.containerId(), Category.PLANNED, interval, Optional.of(takeover)));
             }
         }
         return disruptions;
@@ -59,22 +60,6 @@ record Disruption(int containerId, Category category, Interval interval, Optiona
         return takeovers.stream()
                 .filter(takeover -> !explained.contains(takeover))
                 .toList();
-    }
-
-    /** A handoff during a bucket's slowdown belongs to that fault, and leaves no more out of the steady figures. */
-    private static Disruption attributeMove(Takeover move, List<FaultEvent> faults) {
-        return faults.stream()
-                .filter(fault -> fault.type() == FaultType.BUCKET_SLOWDOWN
-                        && fault.active().contains(move.assignedMicros()))
-                .map(fault -> fault.active().startMicros())
-                .map(start -> new Disruption(
-                        move.containerId(), Category.BUCKET, new Interval(start, start), Optional.of(move)))
-                .findFirst()
-                .orElseGet(() -> new Disruption(
-                        move.containerId(),
-                        Category.PLANNED,
-                        new Interval(move.assignedMicros(), move.servingMicros()),
-                        Optional.of(move)));
     }
 
     private static Disruption attributeFault(FaultEvent fault, int containerId, List<Takeover> takeovers) {

@@ -90,9 +90,9 @@ class ReportMergerTest {
     }
 
     @Test
-    void bucketSlowdownAndItsHandoffsLeaveOutOnlyItsFirstTenSeconds() {
+    void bucketSlowdownLeavesOutOnlyItsFirstTenSeconds() {
         faults.add(new FaultEvent(FaultType.BUCKET_SLOWDOWN, Interval.ofSeconds(toMicros(70), 25), List.of(0, 1)));
-        takeovers.add(new Takeover(0, 3, "node-1", toMicros(77), toMicros(79), 9, 0, true));
+        
         Report report =
                 mergeShards(List.of(createShard(0, 0, Map.of(77.0, 2.0, 81.0, 0.6)), createShard(1, 0, Map.of())));
 

@@ -1,0 +1,88 @@
+package io.epochstore.core.container;
+
+import io.epochstore.objectstore.BucketLayout;
+import java.util.concurrent.CompletableFuture;
+import io.epochstore.core.api.Container;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import io.epochstore.core.api.TakeoverHint;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.epochstore.core.container.TestCluster.Writer;
+import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
+import static io.epochstore.core.container.TestCluster.runScenario;
+
+class BucketFaultTest {
+    private static final int BUCKET_COUNT = 3;
+    private static final BucketLayout LAYOUT = BucketLayout.of(BUCKET_COUNT);
+
+    @Test
+    void checkpointsAndCollectionContinueWhileAnotherBucketHangs() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(BUCKET_COUNT, 0);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            int hangingBucket = (LAYOUT.locate(cluster.findKeys("/log/").getFirst()) + 1) % BUCKET_COUNT;
+            var release = new CompletableFuture<Void>();
+            Set<String> stalledUploads = new HashSet<>();
+            cluster.store.setFaultInjector(request -> {
+                if (request.operation() == StoreRequest.Operation.LIST || LAYOUT.locate(request.key()) != hangingBucket) {
+                    return new StoreFault.None();
+                }
+                if (request.operation() == StoreRequest.Operation.CREATE) {
+                    stalledUploads.add(request.key());
+                }
+                return new StoreFault.Hold(release);
+            });
+            buckets.loseBucket(hangingBucket);
+
+            int appendCount = 20;
+            for (int sequence = 1; sequence <= appendCount; sequence++) {
+                cluster.append(owner, writer.newAppend(sequence, "x"));
+                cluster.sleepMillis(40_000);
+            }
+            assertThat(cluster.findKeys("/log/")).isEmpty();
+            assertThat(stalledUploads).isNotEmpty();
+
+            cluster.clearFaults();
+            buckets.restoreBucket();
+            release.complete(null);
+            cluster.sleepMillis(60_000);
+            assertThat(cluster.getObjects().keySet()).doesNotContainAnyElementsOf(stalledUploads);
+            assertThat(cluster.runFsck().problems()).isEmpty();
+            assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("x".repeat(appendCount));
+        });
+    }
+
+    @Test
+    void stalledContainersLeaveAppendMemoryForTheOthers() {
+        var memory = new MemorySettings(1 << 30, 1 << 20, 1 << 24, 1 << 24, 1 << 24, 1 << 20, 1 << 20, 1 << 24);
+        runScenario(ContainerConfig.DEFAULT.withMemory(memory), 1, cluster -> {
+            Map<Container, Writer> writers = new LinkedHashMap<>();
+            for (int containerId = 0; containerId < 3; containerId++) {
+                Container container = cluster.createContainer("node", containerId);
+                cluster.await(container.open(TakeoverHint.NONE));
+                writers.put(container, cluster.createSegment(container, "a"));
+            }
+            Container healthy = cluster.openContainer("node");
+            Writer healthyWriter = cluster.createSegment(healthy, "a");
+            cluster.injectFault(request -> !request.key().startsWith("c3/"), TRANSIENT_FAILURE);
+
+            for (int sequence = 1; sequence <= 600; sequence++) {
+                for (Map.Entry<Container, Writer> stalled : writers.entrySet()) {
+                    var _ = cluster.startAppend(stalled.getKey(), stalled.getValue().newAppend(sequence, "x".repeat(1000)));
+                }
+                cluster.sleepMillis(200);
+            }
+
+            String text = "x".repeat(100_000);
+            assertThat(cluster.append(healthy, healthyWriter.newAppend(1, text))).isZero();
+            cluster.clearFaults();
+        });
+    }
+}
