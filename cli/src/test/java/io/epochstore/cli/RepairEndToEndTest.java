@@ -82,7 +82,7 @@ class RepairEndToEndTest {
         return new ObjectMapper().readTree(text);
     }
 
-    private static String runCommand(int expectedExitCode, String... arguments) {
+    static String runCommand(int expectedExitCode, String... arguments) {
         var output = new StringWriter();
         var error = new StringWriter();
         int exitCode = Main.createCommandLine()

@@ -36,10 +36,10 @@ class BucketFaultTest {
                 }
                 if (request.operation() == StoreRequest.Operation.CREATE) {
                     stalledUploads.add(request.key());
+buckets.loseBucket(hangingBucket);
                 }
                 return new StoreFault.Hold(release);
             });
-            buckets.loseBucket(hangingBucket);
 
             int appendCount = 20;
             for (int sequence = 1; sequence <= appendCount; sequence++) {
