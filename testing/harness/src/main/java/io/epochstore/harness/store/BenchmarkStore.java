@@ -34,7 +34,7 @@ public final class BenchmarkStore implements AutoCloseable {
     private final String storeUri;
     private final S3Stores connections;
 
-    /** Loaded at the first use, since the store may not yet be formatted. */
+    /** Loaded at the first use, which follows the load and any loss of a log bucket. */
     private final Supplier<MonitoredBuckets> buckets = Suppliers.memoize(this::loadBuckets);
 
     public BenchmarkStore(String storeUri) {
@@ -61,7 +61,7 @@ public final class BenchmarkStore implements AutoCloseable {
                 endMillis,
                 storeUri,
                 new SegmentPlan(workload).getNames()));
-        HistoryPreloader.preload(history, getObjects(), environment);
+        HistoryPreloader.preload(history, connections.getRetryingStore(), environment);
         return history;
     }
 
