@@ -1,27 +1,33 @@
 package io.epochstore.cli;
 
-import io.netty.buffer.ByteBufAllocator;
+import static io.epochstore.cli.RepairEndToEndTest.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochstore.cli.output.ExitCodes;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.SystemEnvironment;
-import org.junit.jupiter.api.io.TempDir;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.epochstore.cli.RepairEndToEndTest.runCommand;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The procedures of {@code docs/buckets.md}, beside a running node. */
 @Timeout(180)
 class BucketEndToEndTest {
     @Test
     void addsAndReplacesALogBucket(@TempDir Path directory) throws InterruptedException, IOException {
-        String input = Files.writeString(directory.resolve("input"), "0123456789").toString();
+        String input =
+                Files.writeString(directory.resolve("input"), "0123456789").toString();
         try (RunningCluster cluster = RunningCluster.start(directory, 1);
-                S3Stores stores = S3Stores.open(StoreUri.parseList(cluster.processes().getStoreUri()), SystemEnvironment.create(), ByteBufAllocator.DEFAULT, "test")) {
+                S3Stores stores = S3Stores.open(
+                        StoreUri.parseList(cluster.processes().getStoreUri()),
+                        SystemEnvironment.create(),
+                        ByteBufAllocator.DEFAULT,
+                        "test")) {
             String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
             StoreUri root = StoreUri.parse(cluster.processes().getStoreUri());
             String store = "--store=" + root;
@@ -32,12 +38,15 @@ class BucketEndToEndTest {
 
             runCommand(ExitCodes.INVALID_INPUT, "bucket", "add", "--log", first, second, store);
             runCommand(0, "bucket", "add", "--log", first, store);
-            assertThat(runCommand(0, "bucket", "replace", "1", second, store)).containsPattern("1 +log +retired").containsPattern("2 +log +active");
+            assertThat(runCommand(0, "bucket", "replace", "1", second, store))
+                    .containsPattern("1 +log +retired")
+                    .containsPattern("2 +log +active");
             runCommand(ExitCodes.INVALID_INPUT, "bucket", "replace", "2", first, store);
             runCommand(0, "segment", "append", "truck", input, server);
             cluster.processes().killNodes();
 
-            assertThat(stores.getRetryingStore().list("second/", null).objects()).anyMatch(object -> object.key().matches(".*/log/O0\\.b2"));
+            assertThat(stores.getRetryingStore().list("second/", null).objects())
+                    .anyMatch(object -> object.key().matches(".*/log/O0\\.b2"));
             Path output = directory.resolve("output");
             runCommand(0, "export", "truck", "--output", output.toString(), store);
             assertThat(output).hasContent("0123456789".repeat(2));

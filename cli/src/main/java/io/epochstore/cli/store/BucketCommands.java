@@ -67,7 +67,9 @@ public final class BucketCommands {
                 printer);
     }
 
-    @Command(name = "replace", description = "Add a log bucket in place of another, which may be lost, and retire that one.")
+    @Command(
+            name = "replace",
+            description = "Add a log bucket in place of another, which may be lost, and retire that one.")
     void replaceBucket(
             @Mixin StoreOption store,
             @Mixin BucketSafetyOption safety,
@@ -84,7 +86,8 @@ public final class BucketCommands {
             @Mixin StoreOption store,
             @Mixin RetirementOptions retirement,
             @Mixin ResultPrinter printer,
-            @Parameters(paramLabel = "INDEX", arity = "1..*", split = ",", description = "The log buckets.") List<Integer> indexes) {
+            @Parameters(paramLabel = "INDEX", arity = "1..*", split = ",", description = "The log buckets.")
+                    List<Integer> indexes) {
         var _ = editBuckets(store, (editor, _) -> editor.changeBuckets(Role.LOG, List.of(), indexes));
         printBuckets(retirement.completeRetirement(store, indexes), List.of(), store, printer);
     }

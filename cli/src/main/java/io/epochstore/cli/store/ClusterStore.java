@@ -1,6 +1,5 @@
 package io.epochstore.cli.store;
 
-import org.slf4j.LoggerFactory;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.cli.config.StoreOption;
@@ -20,6 +19,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.LoggerFactory;
 
 /**
  * The open buckets of a formatted cluster.
@@ -46,10 +46,9 @@ record ClusterStore(
             var buckets = new MonitoredBuckets(cluster, stores.getBuckets(), stores::openBucket, environment);
             buckets.loadRecord();
             List<Integer> unusable = buckets.findUnusableBuckets(VERIFICATION_TIMEOUT);
-            unusable.forEach(index -> LoggerFactory.getLogger(ClusterStore.class).warn("Continuing without bucket {}, whose objects are neither read nor listed", index));
-            return new ClusterStore(stores, buckets.getRetryingStore(), buckets, unusable,
-                    cluster,
-                    environment);
+            unusable.forEach(index -> LoggerFactory.getLogger(ClusterStore.class)
+                    .warn("Continuing without bucket {}, whose objects are neither read nor listed", index));
+            return new ClusterStore(stores, buckets.getRetryingStore(), buckets, unusable, cluster, environment);
         } catch (RuntimeException failure) {
             stores.close();
             throw failure;

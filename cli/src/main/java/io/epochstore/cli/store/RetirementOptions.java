@@ -1,25 +1,25 @@
 package io.epochstore.cli.store;
 
-import io.epochstore.core.format.table.BlockCache;
+import com.google.common.base.Stopwatch;
+import io.epochstore.cli.config.Quantities;
+import io.epochstore.cli.config.StoreOption;
+import io.epochstore.cli.output.CommandFailedException;
+import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.core.bucket.BucketEditor;
 import io.epochstore.core.format.layout.BucketRecord;
-import java.util.stream.Collectors;
-import io.epochstore.cli.output.CommandFailedException;
-import java.util.concurrent.ConcurrentSkipListSet;
+import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.tools.inspect.ContainerInspector;
-import java.time.Duration;
-import io.epochstore.runtime.Environment;
-import io.epochstore.cli.output.ExitCodes;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.epochstore.runtime.Parallel;
-import java.util.function.Predicate;
-import io.epochstore.cli.output.ProgressReporter;
-import io.epochstore.cli.config.Quantities;
 import io.epochstore.core.tools.inspect.RetirementCheck;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Parallel;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
-import com.google.common.base.Stopwatch;
-import io.epochstore.cli.config.StoreOption;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -32,19 +32,33 @@ final class RetirementOptions {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
-    @Option(names = "--timeout", paramLabel = "DURATION", defaultValue = "10m", converter = Quantities.DurationConverter.class,
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            defaultValue = "10m",
+            converter = Quantities.DurationConverter.class,
             description = "How long to wait for the containers to leave the bucket.")
     private Duration timeout;
 
     BucketRecord completeRetirement(StoreOption option, List<Integer> indexes) {
         try (ClusterStore store = ClusterStore.open(option, BucketCommands.CLIENT_NAME)) {
             BucketRecord latest = store.buckets().getRecord();
-            awaitContainers(store, indexes.stream().filter(Predicate.not(latest::isRetired)).toList(), latest.number());
-            var editor = new BucketEditor(store.cluster(), store.stores().getRetryingBuckets(), store.stores()::openBucket, store.environment());
+            awaitContainers(
+                    store,
+                    indexes.stream().filter(Predicate.not(latest::isRetired)).toList(),
+                    latest.number());
+            var editor = new BucketEditor(
+                    store.cluster(),
+                    store.stores().getRetryingBuckets(),
+                    store.stores()::openBucket,
+                    store.environment());
             for (int index : indexes) {
                 latest = editor.completeRetirement(index);
             }
-            command.commandLine().getErr().println("Deny PUTs to a retired bucket for good before you empty it: a paused node could still commit there.");
+            command.commandLine()
+                    .getErr()
+                    .println(
+                            "Deny PUTs to a retired bucket for good before you empty it: a paused node could still commit there.");
             return latest;
         }
     }
@@ -52,21 +66,33 @@ final class RetirementOptions {
     private void awaitContainers(ClusterStore store, List<Integer> indexes, int recordNumber) {
         Environment environment = store.environment();
         var cache = new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES);
-        Set<Integer> remaining = IntStream.range(0, store.cluster().containerCount()).boxed().collect(Collectors.toCollection(ConcurrentSkipListSet::new));
+        Set<Integer> remaining = IntStream.range(0, store.cluster().containerCount())
+                .boxed()
+                .collect(Collectors.toCollection(ConcurrentSkipListSet::new));
         Stopwatch elapsed = Stopwatch.createStarted();
         try (var _ = new ProgressReporter(command, () -> remaining.size() + " containers still need the bucket")) {
             while (true) {
-                Parallel.forEach(environment.scheduler(), "check-retirement", MAX_CONCURRENT_CONTAINERS, List.copyOf(remaining), containerId -> {
-                    var inspector = new ContainerInspector(store.openContainer(containerId), environment, cache);
-                    if (indexes.stream().noneMatch(index -> RetirementCheck.needsBucket(inspector, index, recordNumber))) {
-                        remaining.remove(containerId);
-                    }
-                });
+                Parallel.forEach(
+                        environment.scheduler(),
+                        "check-retirement",
+                        MAX_CONCURRENT_CONTAINERS,
+                        List.copyOf(remaining),
+                        containerId -> {
+                            var inspector =
+                                    new ContainerInspector(store.openContainer(containerId), environment, cache);
+                            if (indexes.stream()
+                                    .noneMatch(index -> RetirementCheck.needsBucket(inspector, index, recordNumber))) {
+                                remaining.remove(containerId);
+                            }
+                        });
                 if (remaining.isEmpty()) {
                     return;
                 }
                 if (elapsed.elapsed().compareTo(timeout) >= 0) {
-                    throw new CommandFailedException(ExitCodes.UNAVAILABLE, "containers " + remaining + " still need the bucket; once they serve without damage, run 'epochstore bucket retire'");
+                    throw new CommandFailedException(
+                            ExitCodes.UNAVAILABLE,
+                            "containers " + remaining
+                                    + " still need the bucket; once they serve without damage, run 'epochstore bucket retire'");
                 }
                 environment.scheduler().sleep(POLL_INTERVAL);
             }

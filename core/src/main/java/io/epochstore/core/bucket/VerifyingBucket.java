@@ -1,6 +1,5 @@
 package io.epochstore.core.bucket;
 
-import java.util.function.BooleanSupplier;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +85,7 @@ final class VerifyingBucket implements ObjectStore {
     @Override
     public ListPage list(String prefix, @Nullable String cursor) {
         // This ends the retries of a listing that began before the bucket failed.
-return isListed.getAsBoolean() ? requireBucket().list(prefix, cursor) : new ListPage(List.of(), null);
+        return isListed.getAsBoolean() ? requireBucket().list(prefix, cursor) : new ListPage(List.of(), null);
     }
 
     /** Only the format buckets tell the time, so that all nodes use the same clocks. */
@@ -95,7 +95,7 @@ return isListed.getAsBoolean() ? requireBucket().list(prefix, cursor) : new List
     }
 
     private ObjectStore requireBucket() {
-        
+
         ObjectStore bucket = verified;
         if (bucket == null) {
             bucket = openAndVerify.get();

@@ -111,7 +111,8 @@ final class ContainerLifecycle {
         executor = new GuardedExecutor(node.environment().scheduler().newSerialExecutor(), this::terminateAfterFailure);
         var account = new MemoryAccount(
                 node.appendMemory().getBudget(),
-                () -> owner == null || node.appendMemory().getServedContainerCount() > 1, node.environment().clock());
+                () -> owner == null || node.appendMemory().getServedContainerCount() > 1,
+                node.environment().clock());
         instance = new InstanceResources(account, new LoadCounters(), this::submitCommand, () -> retentionPaused);
         transition = new EpochTransition(node, containerId, loadBytesPerSecond);
         refusal = new ContainerException(

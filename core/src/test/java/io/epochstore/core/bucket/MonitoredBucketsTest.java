@@ -1,12 +1,12 @@
 package io.epochstore.core.bucket;
 
-import io.epochstore.objectstore.CreateResult;
 import static io.epochstore.core.bucket.BucketFixture.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.objectstore.CreateResult;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import io.netty.buffer.Unpooled;
@@ -129,8 +129,9 @@ class MonitoredBucketsTest {
             assertThat(buckets.isReachable(1)).isTrue();
             assertThat(buckets.getStore().delete(List.of("key.b1")).deletedKeys())
                     .containsExactly("key.b1");
-            assertThat(buckets.getStore().create("key.b1", Unpooled.wrappedBuffer(new byte[1]))).isEqualTo(CreateResult.ALREADY_EXISTS);
-assertThat(buckets.getStore().exists("key.b1")).isFalse();
+            assertThat(buckets.getStore().create("key.b1", Unpooled.wrappedBuffer(new byte[1])))
+                    .isEqualTo(CreateResult.ALREADY_EXISTS);
+            assertThat(buckets.getStore().exists("key.b1")).isFalse();
         });
     }
 

@@ -1,21 +1,22 @@
 package io.epochstore.core.container;
 
-import io.epochstore.objectstore.BucketLayout;
-import java.util.concurrent.CompletableFuture;
+import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import io.epochstore.core.simulation.SimulatedBuckets;
-import io.epochstore.simulator.StoreFault;
-import io.epochstore.simulator.StoreRequest;
-import io.epochstore.core.api.TakeoverHint;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.epochstore.core.container.TestCluster.Writer;
-import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
-import static io.epochstore.core.container.TestCluster.runScenario;
 
 class BucketFaultTest {
     private static final int BUCKET_COUNT = 3;
@@ -31,12 +32,13 @@ class BucketFaultTest {
             var release = new CompletableFuture<Void>();
             Set<String> stalledUploads = new HashSet<>();
             cluster.store.setFaultInjector(request -> {
-                if (request.operation() == StoreRequest.Operation.LIST || LAYOUT.locate(request.key()) != hangingBucket) {
+                if (request.operation() == StoreRequest.Operation.LIST
+                        || LAYOUT.locate(request.key()) != hangingBucket) {
                     return new StoreFault.None();
                 }
                 if (request.operation() == StoreRequest.Operation.CREATE) {
                     stalledUploads.add(request.key());
-buckets.loseBucket(hangingBucket);
+                    buckets.loseBucket(hangingBucket);
                 }
                 return new StoreFault.Hold(release);
             });
@@ -75,13 +77,15 @@ buckets.loseBucket(hangingBucket);
 
             for (int sequence = 1; sequence <= 600; sequence++) {
                 for (Map.Entry<Container, Writer> stalled : writers.entrySet()) {
-                    var _ = cluster.startAppend(stalled.getKey(), stalled.getValue().newAppend(sequence, "x".repeat(1000)));
+                    var _ = cluster.startAppend(
+                            stalled.getKey(), stalled.getValue().newAppend(sequence, "x".repeat(1000)));
                 }
                 cluster.sleepMillis(200);
             }
 
             String text = "x".repeat(100_000);
-            assertThat(cluster.append(healthy, healthyWriter.newAppend(1, text))).isZero();
+            assertThat(cluster.append(healthy, healthyWriter.newAppend(1, text)))
+                    .isZero();
             cluster.clearFaults();
         });
     }

@@ -1,6 +1,5 @@
 package io.epochstore.core.container;
 
-import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Append;
@@ -59,8 +58,8 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A simulated store and nodes for one container, with blocking helpers. Fails a scenario that leaks memory. */
@@ -79,7 +78,8 @@ final class TestCluster {
     private final Map<String, ContainerRuntime> nodes = new LinkedHashMap<>();
     private final List<Container> containers = new ArrayList<>();
     private final SkewedClock nodeClock;
-    private BiFunction<ObjectStore, Environment, BucketDirectory> openDirectory = (objects, _) -> BucketDirectory.ofSingleBucket(objects);
+    private BiFunction<ObjectStore, Environment, BucketDirectory> openDirectory =
+            (objects, _) -> BucketDirectory.ofSingleBucket(objects);
 
     private TestCluster(Simulation simulation, Environment environment, ContainerConfig config) {
         this.simulation = simulation;
@@ -130,9 +130,9 @@ final class TestCluster {
 
     /** Gives later nodes several buckets. The log buckets follow the format buckets. */
     SimulatedBuckets useBuckets(int formatBucketCount, int logBucketCount) {
-        var buckets = new SimulatedBuckets(simulation, formatBucketCount, logBucketCount);
-openDirectory = buckets::openDirectory;
-return buckets;
+        var buckets = new SimulatedBuckets(simulation, environment, formatBucketCount, logBucketCount);
+        openDirectory = buckets::openDirectory;
+        return buckets;
     }
 
     /** Writes a first epoch whose tables hold {@code segment} and {@code extents}, but none of their chunks. */

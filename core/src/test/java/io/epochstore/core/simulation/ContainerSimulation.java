@@ -1,11 +1,11 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Acknowledged;
@@ -77,7 +77,8 @@ final class ContainerSimulation {
         scheduler = environment.scheduler();
         choices = new RandomChoices(environment.random());
         store = new SimulatedObjectStore(simulation);
-        SimulatedBuckets buckets = SimulatedBuckets.drawLayout(simulation, new RandomChoices(simulation.newRandom()));
+        SimulatedBuckets buckets =
+                SimulatedBuckets.drawLayout(simulation, environment, new RandomChoices(simulation.newRandom()));
         cluster = new SimulatedCluster(
                 simulation,
                 store,
@@ -293,7 +294,9 @@ final class ContainerSimulation {
     }
 
     private List<ChunkKey> findDataKeys() {
-        return monitor.findDataKeys().stream().filter(key -> !cluster.getBuckets().isRetired(key.format())).toList();
+        return monitor.findDataKeys().stream()
+                .filter(key -> !cluster.getBuckets().isRetired(key.format()))
+                .toList();
     }
 
     private boolean hasDamagedContainer() {
@@ -311,7 +314,10 @@ final class ContainerSimulation {
         copy.getObjects().putAll(store.getBackingStore().getObjects());
         cluster.getLostObjects().copyReportableObjects(copy);
         // A retired bucket is emptied. Its seals stay, because this check does not know the buckets.
-        copy.getObjects().entrySet().removeIf(object -> cluster.getBuckets().isRetired(object.getKey()) && !monitor.isPermanent(object.getKey()));
+        copy.getObjects()
+                .entrySet()
+                .removeIf(object ->
+                        cluster.getBuckets().isRetired(object.getKey()) && !monitor.isPermanent(object.getKey()));
         return new Fsck(copy, cluster.getClusterRecord(), environment, FsckOptions.FULL).run();
     }
 }

@@ -1,45 +1,45 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.bucket.BucketConnector;
-import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.bucket.BucketEditor;
-import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.core.bucket.MonitoredBuckets;
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.BucketRecord.Role;
+import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.BucketRecords;
-import io.netty.buffer.ByteBuf;
-import io.epochstore.objectstore.ByteRange;
 import io.epochstore.core.format.layout.ClusterRecord;
-import java.util.Collections;
-import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.tools.inspect.ContainerInspector;
+import io.epochstore.core.tools.inspect.RetirementCheck;
+import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
-import java.time.Duration;
-import io.epochstore.runtime.Environment;
 import io.epochstore.objectstore.ForwardingObjectStore;
-import java.util.HashMap;
 import io.epochstore.objectstore.InMemoryObjectStore;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.epochstore.objectstore.ListPage;
-import java.util.Map;
-import io.epochstore.core.bucket.MonitoredBuckets;
-import org.jspecify.annotations.Nullable;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
-import java.util.Optional;
-import io.epochstore.simulator.RandomChoices;
-import io.epochstore.core.tools.inspect.RetirementCheck;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
+import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.epochstore.core.format.layout.BucketRecord.Role;
-import io.epochstore.core.format.layout.BucketRecord.State;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The buckets of a run, their faults, and an operator who changes them. A key names its bucket, so one simulated store holds
@@ -61,55 +61,63 @@ public final class SimulatedBuckets {
     private final Environment operator;
     private final BucketEditor editor;
 
+    /** What the operator, who meets no faults, sees of the containers. */
+    private final ObjectStore noObjects = new InMemoryObjectStore(() -> 0);
+
     /** The objects of each bucket that belong to no container. */
     private final Map<Integer, InMemoryObjectStore> clusterObjects = new HashMap<>();
 
     private BucketRecord latestRecord;
+    private int maxBucketCount;
     private int plannedLogBucketCount;
     private int lostBucket = NO_BUCKET;
     private TemporaryFault temporaryFault = NO_FAULT;
 
     private record TemporaryFault(int bucket, StoreFault fault, long endMillis) {}
 
-    public SimulatedBuckets(Simulation simulation, int formatBucketCount, int logBucketCount) {
+    public SimulatedBuckets(Simulation simulation, Environment operator, int formatBucketCount, int logBucketCount) {
         this.simulation = simulation;
         choices = new RandomChoices(simulation.newRandom());
         cluster = new ClusterRecord(SimulatedCluster.CLUSTER_ID, 1, Collections.nCopies(formatBucketCount, "bucket"));
         for (int index = 0; index < formatBucketCount; index++) {
             getClusterObjects(index).create(ClusterRecord.KEY, Unpooled.wrappedBuffer(new byte[1]));
         }
-        operator = simulation.startProcess("operator").getEnvironment();
-        var noObjects = new InMemoryObjectStore(() -> 0);
-        editor = new BucketEditor(cluster, openFormatBuckets(noObjects, operator), createConnector(noObjects, operator), operator);
+        this.operator = operator;
+
+        editor = new BucketEditor(
+                cluster, openFormatBuckets(noObjects, operator), createConnector(noObjects, operator), operator);
         latestRecord = editor.readRecord();
         addBuckets(Role.LOG, logBucketCount, List.of());
     }
 
     /** Returns a random layout, whose log buckets are sometimes added during the run. */
-    static SimulatedBuckets drawLayout(Simulation simulation, RandomChoices choices) {
+    static SimulatedBuckets drawLayout(Simulation simulation, Environment operator, RandomChoices choices) {
         int formatBucketCount = choices.drawElement(List.of(1, 3));
-        int logBucketCount = FIXED_LOG_BUCKET_COUNT < 0 ? choices.drawElement(List.of(0, 0, 0, 1, 3, 3)) : FIXED_LOG_BUCKET_COUNT;
+        int logBucketCount =
+                FIXED_LOG_BUCKET_COUNT < 0 ? choices.drawElement(List.of(0, 0, 0, 1, 3, 3)) : FIXED_LOG_BUCKET_COUNT;
         int initialCount = choices.drawOneIn(4) ? 0 : logBucketCount;
-        var buckets = new SimulatedBuckets(simulation, formatBucketCount, initialCount);
+        var buckets = new SimulatedBuckets(simulation, operator, formatBucketCount, initialCount);
         buckets.plannedLogBucketCount = logBucketCount - initialCount;
+        // A cluster of one bucket stays so in half of the runs.
+        buckets.maxBucketCount = formatBucketCount
+                + logBucketCount
+                + (logBucketCount > 0 ? 2 : choices.random().nextInt(2));
         return buckets;
     }
 
     /** Returns the directory of a node that reaches the objects of all containers through {@code objects}. */
     public BucketDirectory openDirectory(ObjectStore objects, Environment node) {
-        var directory = new MonitoredBuckets(cluster, openFormatBuckets(objects, node), createConnector(objects, node), node);
-        // A node starts within one step of the simulation, so its first reads can neither wait nor fail.
-        TemporaryFault suspended = temporaryFault;
-        temporaryFault = NO_FAULT;
-        directory.loadRecord();
-        temporaryFault = suspended;
+        var directory =
+                new MonitoredBuckets(cluster, openFormatBuckets(objects, node), createConnector(objects, node), node);
+        // After a failure, the node starts with an old record and finds the later ones at a tick.
+        var _ = node.scheduler().forkAction("load-record", directory::loadRecord);
         tickRepeatedly(directory, node.scheduler().newSerialExecutor());
         return directory;
     }
 
     /** A node divides its connections between this many buckets. */
     int getMaxBucketCount() {
-        return finalRecord.getBucketCount();
+        return maxBucketCount;
     }
 
     Optional<StoreFault> chooseFault(StoreRequest request) {
@@ -121,18 +129,24 @@ public final class SimulatedBuckets {
         if (logBuckets.size() > 1 && choices.drawOneIn(STEPS_PER_FAULT)) {
             lostBucket = choices.drawOneIn(4) ? NO_BUCKET : choices.drawElement(logBuckets);
         }
-        if (latestRecord.getBucketCount() > 1 && simulation.getTimeMillis() >= temporaryFault.endMillis() && choices.drawOneIn(STEPS_PER_FAULT)) {
+        if (latestRecord.getBucketCount() > 1
+                && simulation.getTimeMillis() >= temporaryFault.endMillis()
+                && choices.drawOneIn(STEPS_PER_FAULT)) {
             temporaryFault = new TemporaryFault(
                     choices.drawElement(latestRecord.listInUse()),
                     choices.drawOneIn(3) ? FAILURE : new StoreFault.Delay(choices.drawDuration(200, 1000)),
                     simulation.getTimeMillis() + choices.drawMagnitude(2000, 12_000));
         }
+        boolean hasRoom = latestRecord.getBucketCount() + plannedLogBucketCount < maxBucketCount;
         if (plannedLogBucketCount > 0 && choices.drawOneIn(STEPS_PER_CHANGE)) {
             addBuckets(Role.LOG, plannedLogBucketCount, List.of());
             plannedLogBucketCount = 0;
-        } else if (!logBuckets.isEmpty() && choices.drawOneIn(2 * STEPS_PER_CHANGE)) {
-            addBuckets(Role.LOG, 1, List.of(logBuckets.contains(lostBucket) ? lostBucket : choices.drawElement(logBuckets)));
-        } else if (choices.drawOneIn(10 * STEPS_PER_CHANGE)) {
+        } else if (hasRoom && !logBuckets.isEmpty() && choices.drawOneIn(2 * STEPS_PER_CHANGE)) {
+            addBuckets(
+                    Role.LOG,
+                    1,
+                    List.of(logBuckets.contains(lostBucket) ? lostBucket : choices.drawElement(logBuckets)));
+        } else if (hasRoom && choices.drawOneIn(5 * STEPS_PER_CHANGE)) {
             addBuckets(Role.CHUNK, 1, List.of());
         }
         for (int index : latestRecord.listInUse()) {
@@ -161,14 +175,20 @@ public final class SimulatedBuckets {
     /** A bucket's URI is its index. */
     private void addBuckets(Role role, int count, List<Integer> retiringIndexes) {
         int firstIndex = latestRecord.getBucketCount();
-        latestRecord = editor.changeBuckets(role, IntStream.range(firstIndex, firstIndex + count).mapToObj(Integer::toString).toList(), retiringIndexes);
+        latestRecord = editor.changeBuckets(
+                role,
+                IntStream.range(firstIndex, firstIndex + count)
+                        .mapToObj(Integer::toString)
+                        .toList(),
+                retiringIndexes);
     }
 
     private boolean isNeeded(int bucket, RunContext run) {
         try {
             return run.cluster().getContainerIds().stream()
-                    .map(containerId -> new ContainerStore(run.store().getBackingStore(), cluster.clusterId(), containerId))
-                    .map(store -> new ContainerInspector(store, operator.withScheduler(run.scheduler()), new BlockCache(0)))
+                    .map(containerId ->
+                            new ContainerStore(run.store().getBackingStore(), cluster.clusterId(), containerId))
+                    .map(store -> new ContainerInspector(store, operator, new BlockCache(0)))
                     .anyMatch(inspector -> RetirementCheck.needsBucket(inspector, bucket, latestRecord.number()));
         } catch (CorruptObjectException _) {
             return true;
@@ -191,7 +211,9 @@ public final class SimulatedBuckets {
         if (bucket == lostBucket) {
             return Optional.of(FAILURE);
         }
-        return bucket == temporaryFault.bucket() && simulation.getTimeMillis() < temporaryFault.endMillis() ? Optional.of(temporaryFault.fault()) : Optional.empty();
+        return bucket == temporaryFault.bucket() && simulation.getTimeMillis() < temporaryFault.endMillis()
+                ? Optional.of(temporaryFault.fault())
+                : Optional.empty();
     }
 
     private int locate(String key) {
@@ -203,7 +225,9 @@ public final class SimulatedBuckets {
     }
 
     private List<BucketView> openFormatBuckets(ObjectStore objects, Environment environment) {
-        return IntStream.range(0, cluster.bucketNames().size()).mapToObj(index -> new BucketView(objects, index, environment.scheduler())).toList();
+        return IntStream.range(0, cluster.bucketNames().size())
+                .mapToObj(index -> new BucketView(objects, index, environment.scheduler()))
+                .toList();
     }
 
     private BucketConnector createConnector(ObjectStore objects, Environment environment) {
@@ -235,7 +259,11 @@ public final class SimulatedBuckets {
         public ListPage list(String prefix, @Nullable String cursor) {
             applyFault();
             ListPage page = delegate.list(prefix, cursor);
-            return new ListPage(page.objects().stream().filter(entry -> locate(entry.key()) == index).toList(), page.nextCursor());
+            return new ListPage(
+                    page.objects().stream()
+                            .filter(entry -> locate(entry.key()) == index)
+                            .toList(),
+                    page.nextCursor());
         }
 
         @Override
@@ -252,7 +280,8 @@ public final class SimulatedBuckets {
         }
 
         private void applyFault() {
-            StoreFault fault = scheduler.equals(operator.scheduler()) ? null : findFault(index).orElse(null);
+            StoreFault fault =
+                    delegate.equals(noObjects) ? null : findFault(index).orElse(null);
             if (fault instanceof StoreFault.Delay(Duration delay)) {
                 scheduler.sleep(delay);
             } else if (fault != null) {

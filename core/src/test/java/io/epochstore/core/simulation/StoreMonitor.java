@@ -64,8 +64,8 @@ final class StoreMonitor {
     }
 
     boolean isPermanent(String key) {
- return permanentKeys.contains(parseKey(key));
-}
+        return permanentKeys.contains(parseKey(key));
+    }
 
     /** Returns the stored log, pack and segment chunks. */
     List<ChunkKey> findDataKeys() {

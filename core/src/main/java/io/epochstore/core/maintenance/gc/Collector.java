@@ -1,9 +1,9 @@
 package io.epochstore.core.maintenance.gc;
 
-import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
@@ -146,7 +146,8 @@ public final class Collector {
 
     /** A requested collection must not report success for marks that remain, except in a log bucket, which may be lost. */
     private boolean isRequired(ChunkKey key) {
-        return context.store().buckets().getRecord().getRole(key.bucket()) == BucketRecord.Role.CHUNK || isReachable(key);
+        return context.store().buckets().getRecord().getRole(key.bucket()) == BucketRecord.Role.CHUNK
+                || isReachable(key);
     }
 
     private void collectWhile(Predicate<DurableVersion> hasMarks) {

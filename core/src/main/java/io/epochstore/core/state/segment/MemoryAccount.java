@@ -1,8 +1,8 @@
 package io.epochstore.core.state.segment;
 
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.runtime.Clock;
 import java.time.Duration;
-import io.epochstore.core.api.MemoryBudget;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
@@ -24,21 +24,21 @@ public final class MemoryAccount {
     private final BooleanSupplier sharesNode;
     private final AtomicLong chargedBytes = new AtomicLong();
 
-private volatile boolean awaitingRelease;
-private volatile long firstChargeNanos;
+    private volatile boolean awaitingRelease;
+    private volatile long firstChargeNanos;
 
     public MemoryAccount(MemoryBudget budget, BooleanSupplier sharesNode, Clock clock) {
-this.clock = clock;
+        this.clock = clock;
         this.sharesNode = sharesNode;
         this.budget = budget;
     }
 
     public boolean tryCharge(long bytes) {
         long previousBytes = chargedBytes.getAndAdd(bytes);
-        long shareBytes = updateStall() ? budget.getFreeBytes() / FREE_PER_STALLED_BYTE : budget.getEffectiveCapacityBytes() / 4 * 3;
-boolean withinShare = previousBytes == 0
-                || previousBytes + bytes <= shareBytes
-                || !sharesNode.getAsBoolean();
+        long shareBytes = updateStall()
+                ? budget.getFreeBytes() / FREE_PER_STALLED_BYTE
+                : budget.getEffectiveCapacityBytes() / 4 * 3;
+        boolean withinShare = previousBytes == 0 || previousBytes + bytes <= shareBytes || !sharesNode.getAsBoolean();
         if (withinShare && budget.tryAcquire(bytes, budget.getCapacityBytes() / 4)) {
             return true;
         }
@@ -48,7 +48,7 @@ boolean withinShare = previousBytes == 0
 
     public void release(long bytes) {
         if (bytes != 0) {
-awaitingRelease = false;
+            awaitingRelease = false;
             chargedBytes.addAndGet(-bytes);
             budget.release(bytes);
         }

@@ -70,7 +70,10 @@ final class SystemChunkCheck {
                     .toList();
             Queue<SystemChunkKey> seals = new ConcurrentLinkedQueue<>();
             intact &= context.verifyAll(keys, key -> verifyEpochRecord(key, seals), SystemChunkCheck::isUnrepaired);
-            context.verifyAll(seals.stream().filter(this::isInListedBucket).toList(), this::verifySeal, SystemChunkCheck::isUnrepaired);
+            context.verifyAll(
+                    seals.stream().filter(this::isInListedBucket).toList(),
+                    this::verifySeal,
+                    SystemChunkCheck::isUnrepaired);
         }
         return intact;
     }
@@ -78,7 +81,8 @@ final class SystemChunkCheck {
     /** The seals in a log bucket that is retired or down cannot be read. */
     private boolean isInListedBucket(ChunkKey key) {
         BucketDirectory buckets = store.buckets();
-        return buckets.getRecord().getRole(key.bucket()) == BucketRecord.Role.CHUNK || buckets.getListedBuckets().contains(key.bucket());
+        return buckets.getRecord().getRole(key.bucket()) == BucketRecord.Role.CHUNK
+                || buckets.getListedBuckets().contains(key.bucket());
     }
 
     private long verifyLogChunk(LogHeader header) {

@@ -1,6 +1,7 @@
 package io.epochstore.core.tools.inspect;
 
 import io.epochstore.core.format.journal.JournalState;
+
 /** Decides whether a container has left a log bucket for good. */
 public final class RetirementCheck {
     private RetirementCheck() {}
@@ -14,7 +15,8 @@ public final class RetirementCheck {
         return inspector.runQuery(version -> {
             JournalState journal = version.journal();
             return journal.placement().bucketRecordNumber() < recordNumber
-                    || journal.inheritedLog().stream().anyMatch(range -> range.buckets().contains(bucket))
+                    || journal.inheritedLog().stream()
+                            .anyMatch(range -> range.buckets().contains(bucket))
                     || version.metadata().scanDamagedExtents().findAny().isPresent();
         });
     }

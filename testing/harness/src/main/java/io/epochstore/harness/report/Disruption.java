@@ -31,7 +31,8 @@ record Disruption(int containerId, Category category, Interval interval, Optiona
         for (Takeover takeover : findUnexplained(takeovers, disruptions)) {
             if (takeover.planned()) {
                 Interval interval = new Interval(takeover.assignedMicros(), takeover.servingMicros());
-disruptions.add(new Disruption(takeover.containerId(), Category.PLANNED, interval, Optional.of(takeover)));
+                disruptions.add(
+                        new Disruption(takeover.containerId(), Category.PLANNED, interval, Optional.of(takeover)));
             }
         }
         return disruptions;

@@ -92,7 +92,7 @@ class ReportMergerTest {
     @Test
     void bucketSlowdownLeavesOutOnlyItsFirstTenSeconds() {
         faults.add(new FaultEvent(FaultType.BUCKET_SLOWDOWN, Interval.ofSeconds(toMicros(70), 25), List.of(0, 1)));
-        
+
         Report report =
                 mergeShards(List.of(createShard(0, 0, Map.of(77.0, 2.0, 81.0, 0.6)), createShard(1, 0, Map.of())));
 
