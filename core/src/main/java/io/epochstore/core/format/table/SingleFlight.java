@@ -19,6 +19,12 @@ final class SingleFlight<K, V> {
 
     /** Returns the result of the running load of {@code key}, or else starts {@code loader}. Does not block. */
     CompletableFuture<V> load(K key, Supplier<V> loader) {
+        CompletableFuture<V> earlier = inFlight.get(key);
+        // The failure of a load that began before this request does not show that the object is still damaged.
+        return earlier == null ? joinOrStart(key, loader) : earlier.exceptionallyCompose(_ -> joinOrStart(key, loader));
+    }
+
+    private CompletableFuture<V> joinOrStart(K key, Supplier<V> loader) {
         var result = new CompletableFuture<V>();
         CompletableFuture<V> running = inFlight.putIfAbsent(key, result);
         if (running != null) {
