@@ -1,5 +1,9 @@
 package io.epochstore.runtime.eventloop;
 
+import com.google.common.math.LongMath;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.IoEventLoopGroup;
@@ -15,6 +19,9 @@ import java.util.function.LongSupplier;
 /** An event loop that measures its utilization and counts its long-lived connections. Thread-safe. */
 final class MeteredEventLoop extends SingleThreadIoEventLoop {
     private static final double BUSY_UTILIZATION = 0.6;
+
+    /** Above the delay of any adaptive commit tick. */
+    private static final Duration MIN_DELAY_WITH_SLACK = Duration.ofMillis(500);
 
     private final LongSupplier nanoClock;
     private final UtilizationMeter meter;
@@ -56,6 +63,21 @@ final class MeteredEventLoop extends SingleThreadIoEventLoop {
         ChannelFuture registration = register(channel);
         channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
         return registration;
+    }
+
+    /** Rounds a distant deadline up, so that the timeouts of hundreds of connections share a few wake-ups. */
+    @Override
+    public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+        return super.schedule(task, addTimerSlack(unit.toNanos(delay), ticker().nanoTime()), TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns {@code delayNanos}, lengthened by at most a sixteenth and at most 0.27 s. */
+    static long addTimerSlack(long delayNanos, long nowNanos) {
+        if (delayNanos < MIN_DELAY_WITH_SLACK.toNanos()) {
+            return delayNanos;
+        }
+        long granularityNanos = Math.min(Long.highestOneBit(delayNanos / 16), 1 << 28);
+        return LongMath.saturatedAdd(delayNanos, -(nowNanos + delayNanos) & (granularityNanos - 1));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.epochstore.runtime.eventloop;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.runtime.SerialExecutor;
@@ -65,6 +67,20 @@ class EventLoopPoolTest {
         channels.get(1).close().syncUninterruptibly();
         vacatedLoop.submit(() -> {}).syncUninterruptibly();
         assertThat((Object) registerChannel().eventLoop()).isSameAs(vacatedLoop);
+    }
+
+    @Test
+    void distantTimersShareDeadlinesAndAreNeverEarly() {
+        long delayNanos = 10_000_000_000L;
+        Set<Long> deadlines = new HashSet<>();
+        for (long startNanos = 0; startNanos < 1_000_000_000; startNanos += 1_000_000) {
+            long roundedNanos = MeteredEventLoop.addTimerSlack(delayNanos, startNanos);
+            assertThat(roundedNanos).isBetween(delayNanos, delayNanos + 270_000_000);
+            deadlines.add(startNanos + roundedNanos);
+        }
+        assertThat(deadlines).hasSizeLessThanOrEqualTo(5);
+        assertThat(MeteredEventLoop.addTimerSlack(400_000_000, 1)).isEqualTo(400_000_000);
+        assertThat(MeteredEventLoop.addTimerSlack(Long.MAX_VALUE, 2)).isEqualTo(Long.MAX_VALUE);
     }
 
     private EventLoop blockNextLoop() {
