@@ -138,18 +138,14 @@ final class WarmUp {
         byte[] payload = new byte[APPEND_BYTES];
         int crc32c = Checksums.computeCrc32c(payload, 0, payload.length);
         // Requests have direct payloads, and the compiler specializes for the buffer types that it has seen.
-        ByteBuf buffer = allocator.directBuffer(APPEND_BYTES, APPEND_BYTES).writeBytes(payload);
+        int count = generations.size();
+        ByteBuf frame = allocator.directBuffer(count * (AppendColumns.RECORD_BYTES + APPEND_BYTES));
         sequence++;
-        List<Append> appends = new ArrayList<>();
-        generations.forEach((writer, generation) -> appends.add(new Append(
-                writer.segmentId(),
-                writer.writerId(),
-                generation,
-                sequence,
-                sequence - 1,
-                Append.ANY_OFFSET,
-                crc32c,
-                buffer.slice())));
-        scheduler.await(container.append(appends, buffer::release)).forEach(Outcome::getOrThrow);
+        generations.forEach((writer, generation) -> AppendColumns.writeRecord(
+                frame, writer.segmentId(), writer.writerIdHigh(), writer.writerIdLow(), generation, sequence, sequence - 1, Append.ANY_OFFSET, APPEND_BYTES, crc32c));
+        generations.forEach((_, _) -> frame.writeBytes(payload));
+        var appends = new AppendColumns(frame.slice(), 0, count, count * AppendColumns.RECORD_BYTES);
+        frame.release();
+        scheduler.await(container.append(appends)).toOutcomes().forEach(Outcome::getOrThrow);
     }
 }
