@@ -24,7 +24,6 @@ import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,7 +141,16 @@ final class WarmUp {
         ByteBuf frame = allocator.directBuffer(count * (AppendColumns.RECORD_BYTES + APPEND_BYTES));
         sequence++;
         generations.forEach((writer, generation) -> AppendColumns.writeRecord(
-                frame, writer.segmentId(), writer.writerIdHigh(), writer.writerIdLow(), generation, sequence, sequence - 1, Append.ANY_OFFSET, APPEND_BYTES, crc32c));
+                frame,
+                writer.segmentId(),
+                writer.writerIdHigh(),
+                writer.writerIdLow(),
+                generation,
+                sequence,
+                sequence - 1,
+                Append.ANY_OFFSET,
+                APPEND_BYTES,
+                crc32c));
         generations.forEach((_, _) -> frame.writeBytes(payload));
         var appends = new AppendColumns(frame.slice(), 0, count, count * AppendColumns.RECORD_BYTES);
         frame.release();

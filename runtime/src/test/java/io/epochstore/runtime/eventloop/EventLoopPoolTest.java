@@ -1,7 +1,5 @@
 package io.epochstore.runtime.eventloop;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.runtime.SerialExecutor;
@@ -9,7 +7,9 @@ import io.epochstore.runtime.SystemEnvironment;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;

@@ -20,10 +20,13 @@ public record CommitPolicy(
         int bytesPerCommit,
         int nodeCommitsPerSecond) {
     public static final CommitPolicy ADAPTIVE =
-            new CommitPolicy(Duration.ofMillis(22), Duration.ofMillis(140), Duration.ofMillis(350), 2_000_000, 200);
+            new CommitPolicy(Duration.ofMillis(20), Duration.ofMillis(130), Duration.ofMillis(320), 2_000_000, 200);
 
     /** The commit latency from which the base interval applies in full. Even small PUTs to S3 Standard take this long. */
     static final Duration SLOW_LOG_LATENCY = Duration.ofMillis(35);
+
+    /** The commit latency up to which the minimum interval applies, as on S3 Express with one of three zones down. */
+    private static final Duration FAST_LOG_LATENCY = Duration.ofMillis(20);
 
     private static final double NANOS_PER_SECOND = 1e9;
 
@@ -51,16 +54,19 @@ public record CommitPolicy(
      * Returns the period of a container's log chunks. It has one chunk for each interval and one for each
      * {@code bytesPerCommit}, so additional PUTs go where they shorten the wait of the most bytes.
      *
-     * <p>The interval grows with the number of active containers, to bound the node's request cost. It falls with the
-     * square of the log's latency: a log is only worth making fast if appends do not wait much longer for their PUT to
-     * start than for it to finish.
+     * <p>The interval grows with the number of active containers, to bound the node's request cost. It shrinks for a fast
+     * log, which is of no use if appends wait much longer for their PUT to start than for it to finish.
      */
     long computePeriodNanos(double bytesPerNano, long latencyNanos, int activeContainerCount) {
-        double latencyRatio = Math.min(1, (double) latencyNanos / SLOW_LOG_LATENCY.toNanos());
-        double slowLogIntervalNanos = Math.max(
-                (double) baseInterval.toNanos(), activeContainerCount * NANOS_PER_SECOND / nodeCommitsPerSecond);
-        double commitsPerNano =
-                1 / (slowLogIntervalNanos * latencyRatio * latencyRatio) + bytesPerNano / bytesPerCommit;
+        double slowness = Math.clamp(
+                (double) (latencyNanos - FAST_LOG_LATENCY.toNanos())
+                        / SLOW_LOG_LATENCY.minus(FAST_LOG_LATENCY).toNanos(),
+                0,
+                1);
+        double baseNanos = (double) baseInterval.toNanos();
+        double intervalNanos = minInterval.toNanos() + slowness * (baseNanos - minInterval.toNanos());
+        double costFactor = Math.max(1, activeContainerCount * NANOS_PER_SECOND / (nodeCommitsPerSecond * baseNanos));
+        double commitsPerNano = 1 / (intervalNanos * costFactor) + bytesPerNano / bytesPerCommit;
         return Math.clamp((long) (1 / commitsPerNano), minInterval.toNanos(), maxInterval.toNanos());
     }
 }

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitSchedule {
     private static final int SMOOTHING_SAMPLES = 8;
-    private static final int COARSE_TICK_MULTIPLE = 2;
+
+    /** With fewer, the rounding costs 4% more PUTs for the same latency (journal/commit-schedule.md). */
+    private static final int MIN_TICKS_PER_PERIOD = 3;
 
     private final CommitPolicy policy;
     private final Clock clock;
@@ -66,10 +68,8 @@ public final class CommitSchedule {
             active.add(entry);
         }
         long periodNanos = policy.computePeriodNanos(bytesPerNano, latencyNanos, active.size());
-        long tickNanos = policy.minInterval().toNanos();
-        if (periodNanos >= COARSE_TICK_MULTIPLE * tickNanos) {
-            tickNanos *= COARSE_TICK_MULTIPLE;
-        }
+        long minNanos = policy.minInterval().toNanos();
+        long tickNanos = minNanos * Math.max(1, Long.highestOneBit(periodNanos / MIN_TICKS_PER_PERIOD / minNanos));
         long dueNanos = originNanos + (nowNanos - originNanos + periodNanos + tickNanos / 2) / tickNanos * tickNanos;
         entry.dueNanos = dueNanos;
         requestTick(dueNanos, nowNanos);

@@ -19,13 +19,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CommitScheduleTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "light container,      1,     1,  70, 132",
-        "average container,    8,  5900,  70,  88",
-        "hot container,        1, 99000, 200,  22",
-        "fast log,             8,  5900,  10,  22",
-        "degraded fast log,   11,  5900,  15,  22",
-        "many containers,     64,   400,  45, 308",
-        "maximum interval,   200,     1,  70, 352"
+        "light container,      1,     1,  70, 120",
+        "average container,    8,  5900,  70, 100",
+        "hot container,        1, 99000, 200,  20",
+        "fast log,             8,  5900,  10,  20",
+        "degraded fast log,   11,  5900,  19,  20",
+        "many containers,     64,   400,  45, 320",
+        "maximum interval,   200,     1,  70, 320"
     })
     void periodFollowsLoadAndLatency(
             String name, int containerCount, int bytesPerMilli, int latencyMillis, double expectedPeriodMillis) {
