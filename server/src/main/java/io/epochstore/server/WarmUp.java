@@ -1,6 +1,7 @@
 package io.epochstore.server;
 
 import io.epochstore.core.api.Append;
+import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.OpenedWriter;
