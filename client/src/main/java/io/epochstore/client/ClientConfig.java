@@ -74,7 +74,7 @@ public final class ClientConfig {
 
     /**
      * Sets how long an append or a writer's opening waits for others to share its message. The default is 5 ms. Under
-     * continuous load, appends wait for up to a sixth of the acknowledgement latency, and at most four times this value.
+     * continuous load, appends wait for up to a sixth of the acknowledgement latency, and at most twice this value.
      */
     @CanIgnoreReturnValue
     public ClientConfig setLinger(Duration linger) {

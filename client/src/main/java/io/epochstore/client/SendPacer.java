@@ -3,7 +3,7 @@ package io.epochstore.client;
 import java.time.Duration;
 
 /**
- * Decides how long submitted appends wait for others. A node's cost depends more on the number of messages than on their
+ * Decides how long submitted appends wait for others. The CPU cost depends more on the number of messages than on their
  * size, so under continuous load the messages are spaced by a fixed fraction of the acknowledgement latency. An append
  * that follows a pause, or the acknowledgement of the previous one, waits only for the linger time.
  *
@@ -11,7 +11,7 @@ import java.time.Duration;
  */
 final class SendPacer {
     private static final int MESSAGES_PER_LATENCY = 6;
-    private static final int MAX_LINGER_MULTIPLE = 4;
+    private static final int MAX_LINGER_MULTIPLE = 2;
 
     /** The number of latency samples over which the average adapts. */
     private static final int SMOOTHING_SAMPLES = 16;

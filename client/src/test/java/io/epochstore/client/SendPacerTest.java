@@ -9,9 +9,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SendPacerTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "continuous load waits for a sixth of the latency, 5, 90, 0, 15",
+        "continuous load waits for a sixth of the latency, 5, 48, 0, 8",
         "a fast store keeps the linger time, 5, 12, 0, 5",
-        "an outage adds at most four linger times, 5, 60000, 0, 20",
+        "an outage adds at most two linger times, 5, 60000, 0, 10",
         "a synchronous writer waits only for the linger time, 5, 90, 90, 5",
         "a linger time of zero disables all waiting, 0, 90, 0, 0"
     })
