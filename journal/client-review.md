@@ -51,5 +51,5 @@ A second reading covered these fixes and then the whole module. A test against s
 |---|---|
 | Since the `flush` fix, `closeAndRemove` deleted the writer's record before the last callback had recorded its offset. A resend after a crash would not be recognized | The removal starts on the callback thread, after that callback |
 | With an unwatched relay, the failed probe of a watched node made every denial retryable. A denied subscription got no result | The unwatched node's probe resolves the denials |
-| `resumeWriter` fences the earlier writer, and then reports `SEQUENCE_GAP` as a definite refusal | Documented. Only the opening returns the last sequence, and programs may catch this exception |
-| `flush` waits for a callback that another thread adds to the last future meanwhile, because a future runs its newest dependent first | Documented. That thread's next append would make `flush` wait for the same callback |
+| `resumeWriter` fences the earlier writer, and then reports `SEQUENCE_GAP` as a definite refusal | First only documented. The opening now states the sequence that it needs, and the node checks it before fencing |
+| `flush` waits for a callback that another thread adds to the last future meanwhile, because a future runs its newest dependent first | First only documented. The callback thread now signals `flush` just before it completes the future |
