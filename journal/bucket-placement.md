@@ -1,0 +1,60 @@
+# Placing chunks in buckets
+
+With every key hashed over all buckets, one slow bucket of 13 cost a cluster on real machines 95% of its throughput, and four healthy nodes
+were failed over. The current rules are in [buckets.md](../docs/buckets.md). All runs below were single ones on a shared machine, at a load
+average of 30 to 75 on 32 cores.
+
+## Where the bucket is recorded
+
+The options were compared by reasoning; only the last was built.
+
+| Option | Drawback |
+|---|---|
+| A field beside the key in each intent, row and mark | Seven stored structures and all their users change |
+| A field in the key type that is not in the object's name | Listings, damage reports and `inspect` pass keys as text, and would each need the bucket as well |
+| A suffix of the object's name (chosen) | Three more bytes a key |
+
+Routing is then a function of the key's text, and the audit, `fsck` and the collector needed no change to cover all buckets. The simulator holds
+all buckets in one store. A cluster of one bucket writes the same keys as before.
+
+## Judging a bucket
+
+Probing every bucket once a second would cost a fleet of 60 nodes and 13 buckets 780 PUTs a second. So health comes from ordinary requests,
+and probes run only for a suspect bucket. A mean follows one timeout for too long; the median of seven samples ignores three.
+
+An idle bucket's samples are old. When the whole store slows down or stops, the busy buckets show it first, and their containers would move to
+idle ones that are no better. A suspicion therefore starts probes of all peers, and a peer counts with its worst recent figure. Probing the peers of a
+*stalled* bucket from 1.2 s on was wrong: their answers delayed the node's own verdict from 2.2 to 6 s. They now start at 2.2 s.
+
+| `slow-bucket` | `steadyAckP99Ms` | `ackMaxMs` | Failovers |
+|---|---|---|---|
+| Seed 1, before a claim waited for journal slot 1 | 318 | 4,088 | 0 |
+
+Health, the repeated uploads and the owner's handoff to itself were not measured separately.
+
+## A bucket that is down for 60 s
+
+Containers in the other three buckets carried 158 of 187 MB/s, until the stalled ones had filled a node's append budget after 35 s. The limit of
+three quarters applied to each container, and several stalled together. The rate then fell to about 145 MB/s, with stalls of up to 21 s.
+Now a container that has released nothing for 5 s may hold a quarter of what is free: the rate stayed at 149 to 170 MB/s, and the p99 of each second below 330 ms.
+The stalled containers acknowledged again within 2 s of the bucket's return. Their backlog, now held by the clients, took 8 s to drain instead of 6.
+
+## Abandoned uploads
+
+A slow PUT can end after its key was collected, and the orphan then waits for an audit. A fixed delay of the mark would have delayed settling, and
+skipping slow buckets would never collect one that is always slow. Instead a DELETE waits for the node's own PUTs of that key. This also covers
+hedges and the third copy of a log slot.
+
+## Added buckets in a copy of the store
+
+A bucket record holds URIs, so a test cluster on a copy of the format buckets would seal and collect in production's added buckets. Overriding
+the URIs in `store` was rejected: two nodes could then use different copies of one log bucket, and the join check cannot cover a bucket that may be down.
+The record names the first format bucket and its creation times, and a copy must record new URIs before any node starts.
+
+## What the simulation found
+
+- A retired bucket first refused requests. In about 20 of 300 seeds, a stale owner or contender then failed, reported damage or waited for good. Every key there
+  now acts as sealed and collected, which the protocol already takes for fencing.
+- A listing that began before a log bucket was lost was retried for good, and blocked the audit.
+- A requested audit reported success while its marks waited for a chunk bucket. Only background collection skips those now.
+- A retirement missed a damaged extent, whose index row names no bucket. Any damaged extent now delays it.
