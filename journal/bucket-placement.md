@@ -57,4 +57,4 @@ The record names the first format bucket and its creation times, and a copy must
   now acts as sealed and collected, which the protocol already takes for fencing.
 - A listing that began before a log bucket was lost was retried for good, and blocked the audit.
 - A requested audit reported success while its marks waited for a chunk bucket. Only background collection skips those now.
-- A retirement missed a damaged extent, whose index row names no bucket. Any damaged extent now delays it.
+- The index row of a damaged extent named no bucket. A retirement missed the copy that it keeps, and `fsck` took the other two for referenced.

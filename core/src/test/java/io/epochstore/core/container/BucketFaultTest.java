@@ -4,9 +4,11 @@ import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.simulator.StoreFault;
@@ -87,6 +89,28 @@ class BucketFaultTest {
             assertThat(cluster.append(healthy, healthyWriter.newAppend(1, text)))
                     .isZero();
             cluster.clearFaults();
+        });
+    }
+
+    @Test
+    void damagedExtentKeepsOnlyItsOwnCopyOfALogChunk() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 3);
+            Container first = cluster.openContainer("first");
+            cluster.append(first, cluster.createSegment(first, "a").newAppend(1, "payload"));
+            cluster.sleepMillis(500);
+            first.close();
+            Map<String, byte[]> copies = Maps.toMap(cluster.findKeys("/E1/log/O2"), cluster.getObjects()::get);
+            assertThat(copies).hasSize(3);
+            copies.values().forEach(bytes -> bytes[bytes.length - 1] ^= 1);
+
+            Container second = cluster.openContainer("second");
+            cluster.await(second.collectNow());
+            // Late PUTs restore the copies that were collected.
+            cluster.getObjects().putAll(copies);
+            cluster.await(second.auditNow(Format.FIRST_EPOCH, /* token= */ 1));
+
+            assertThat(cluster.findKeys("/E1/log/O2")).hasSize(1);
         });
     }
 }

@@ -241,8 +241,7 @@ public sealed class MetadataView permits MetadataBatch {
         return rows.scan(
                         Table.DAMAGED_EXTENTS.encodeKey(key.epoch(), key.offset()),
                         Table.DAMAGED_EXTENTS.getEnd(key.epoch(), key.offset()))
-                .findFirst()
-                .isPresent();
+                .anyMatch(row -> codec.decodeDamagedExtent(row).chunk().equals(key));
     }
 
     /** Scans the extents that reference a log chunk, in log order. */

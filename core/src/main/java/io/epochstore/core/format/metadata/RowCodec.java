@@ -219,7 +219,9 @@ public final class RowCodec {
 
     static byte[] encodeDamagedExtentKey(ExtentRow extent) {
         var chunk = (LogKey) extent.chunk();
-        return Table.DAMAGED_EXTENTS.encodeKey(chunk.epoch(), chunk.offset(), extent.segmentId(), extent.startOffset());
+        byte[] key = Table.DAMAGED_EXTENTS.encodeKey(
+                chunk.epoch(), chunk.offset(), extent.segmentId(), extent.startOffset());
+        return chunk.bucket() == ChunkKey.HASHED ? key : Bytes.concat(key, Longs.toByteArray(chunk.bucket()));
     }
 
     DamagedExtentRow decodeDamagedExtent(Row row) {
@@ -227,7 +229,13 @@ public final class RowCodec {
         return decodeValue(
                 row,
                 value -> new DamagedExtentRow(
-                        new LogKey(containerId, Table.decodeField(key, 0), Table.decodeField(key, 1)),
+                        new LogKey(
+                                containerId,
+                                Table.decodeField(key, 0),
+                                Table.decodeField(key, 1),
+                                key.length > 1 + 4 * Long.BYTES
+                                        ? Ints.checkedCast(Table.decodeField(key, 4))
+                                        : ChunkKey.HASHED),
                         Table.decodeField(key, 2),
                         Table.decodeField(key, 3),
                         value.readVarInt()));

@@ -8,8 +8,7 @@ public final class RetirementCheck {
 
     /**
      * Returns whether the container has live log in {@code bucket}, or may yet put some there. A contender that has not read
-     * {@code recordNumber}, in which the bucket is retiring, can choose the bucket until an epoch cites that record.
-     * Any damaged extent counts, since its index row does not name the bucket of the log chunk that it keeps. Blocks.
+     * {@code recordNumber}, in which the bucket is retiring, can choose the bucket until an epoch cites that record. Blocks.
      */
     public static boolean needsBucket(ContainerInspector inspector, int bucket, int recordNumber) {
         return inspector.runQuery(version -> {
@@ -17,7 +16,9 @@ public final class RetirementCheck {
             return journal.placement().bucketRecordNumber() < recordNumber
                     || journal.inheritedLog().stream()
                             .anyMatch(range -> range.buckets().contains(bucket))
-                    || version.metadata().scanDamagedExtents().findAny().isPresent();
+                    || version.metadata()
+                            .scanDamagedExtents()
+                            .anyMatch(extent -> extent.chunk().bucket() == bucket);
         });
     }
 }
