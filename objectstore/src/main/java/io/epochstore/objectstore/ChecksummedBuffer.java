@@ -9,7 +9,7 @@ import java.util.List;
  * An object's content together with its CRC32C, which saves {@link ObjectStore#create} a pass over the bytes. Its
  * bytes and indexes must not be changed.
  */
-public final class ChecksummedBuffer extends CompositeByteBuf {
+public sealed class ChecksummedBuffer extends CompositeByteBuf permits ConsumableBuffer {
     private final int crc32c;
 
     /** Takes ownership of {@code components}, whose concatenation has the checksum {@code crc32c}. */

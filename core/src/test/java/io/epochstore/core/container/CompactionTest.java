@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,28 @@ class CompactionTest {
             assertThat(packReads).hasSize(3).doesNotHaveDuplicates();
             assertThat(cluster.findKeys("/pack/")).isEmpty();
             assertThat(cluster.findKeys("/segment/")).hasSize(10);
+            assertThat(writers)
+                    .map(writer -> cluster.readAll(container, writer))
+                    .containsOnly(expected);
+        });
+    }
+
+    @Test
+    void failedUploadReadsItsInputsAgain() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            List<Writer> writers = createSegments(cluster, container, 3);
+            String expected = writePacks(cluster, container, writers, 2);
+            var attemptCount = new AtomicInteger();
+            cluster.injectFault(
+                    request -> request.key().endsWith("/O0-1") && attemptCount.incrementAndGet() <= 3,
+                    TestCluster.TRANSIENT_FAILURE);
+
+            cluster.await(container.compactNow());
+            cluster.await(container.collectNow());
+
+            assertThat(attemptCount).hasValueGreaterThan(3);
+            assertThat(cluster.findKeys("/pack/")).isEmpty();
             assertThat(writers)
                     .map(writer -> cluster.readAll(container, writer))
                     .containsOnly(expected);

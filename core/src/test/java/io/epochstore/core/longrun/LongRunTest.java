@@ -28,7 +28,7 @@ class LongRunTest {
         PACK_ROW_REWRITES(
                 "rankStride=25.6 rateDivisor=8 warmupHours=0.5 hours=0.5",
                 "warmupHours=0.04 hours=0.04 chunkDivisor=8"),
-        SATURATION("containers=32 segments=5000 rateMBps=1600 seconds=15 minSustainedMBps=750", null),
+        SATURATION("containers=32 segments=5000 rateMBps=1600 seconds=15 minSustainedMBps=1000", null),
         FSCK_RATE("hours=3 tickMillis=2000", "hours=0.25"),
         FSCK_RESUME("hours=1 tickMillis=2000", "hours=0.15"),
         THREE_YEARS_TYPICAL("scale=128 byteDivisor=1024 appendBytes=256 tickMillis=8000", null),

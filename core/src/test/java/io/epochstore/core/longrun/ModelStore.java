@@ -2,6 +2,7 @@ package io.epochstore.core.longrun;
 
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ConsumableBuffer;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ListPage;
@@ -94,7 +95,14 @@ final class ModelStore implements ObjectStore {
     @Override
     public CreateResult create(String key, ByteBuf content) {
         int sizeBytes = content.readableBytes();
+        if (content instanceof ConsumableBuffer consumable) {
+            consumable.startUpload(key);
+        }
         var copy = new SparseContent(content, /* dense= */ key.contains("/table/") || key.contains("/journal/"));
+        // The emulator receives a body at once, and adds the time of its transfer to that of the response.
+        if (content instanceof ConsumableBuffer consumable) {
+            consumable.releaseSentBytes(sizeBytes);
+        }
         countRequest("PUT", key, sizeBytes);
         double sizeLog2 = Math.log(Math.clamp(sizeBytes, 4096, 4 << 20)) / Math.log(2);
         delayRequest(sizeLog2 <= 17 ? 28 + (sizeLog2 - 12) * 3.4 : 45 + (sizeLog2 - 17) * 10, 0.37, sizeBytes);

@@ -1,6 +1,7 @@
 package io.epochstore.objectstore.http;
 
 import com.google.common.collect.ObjectArrays;
+import io.epochstore.objectstore.ConsumableBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -27,6 +28,7 @@ final class RequestWriter {
     private final Channel channel;
     private final ByteBuf body;
     private final @Nullable DirectSocket socket;
+    private final @Nullable ConsumableBuffer consumableBody;
     private int nextIndex;
     private boolean complete;
 
@@ -40,6 +42,7 @@ final class RequestWriter {
         this.channel = channel;
         this.body = body.slice();
         this.socket = socket;
+        this.consumableBody = body instanceof ConsumableBuffer consumable ? consumable : null;
     }
 
     /** Starts writing. Holds a reference to the body for as long as the channel may read it. */
@@ -107,6 +110,9 @@ final class RequestWriter {
     }
 
     private void finishWindow(boolean written) {
+        if (written && consumableBody != null) {
+            consumableBody.releaseSentBytes(nextIndex);
+        }
         if (written && nextIndex < body.writerIndex()) {
             channel.eventLoop().execute(() -> writeNextWindow(Unpooled.EMPTY_BUFFER));
         } else {

@@ -3,6 +3,7 @@ package io.epochstore.objectstore.s3;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ConsumableBuffer;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ListPage;
@@ -114,6 +115,9 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     private S3Call<CreateResult> newCreateCall(String key, ByteBuf content) {
+        if (content instanceof ConsumableBuffer consumable) {
+            consumable.startUpload(key);
+        }
         checkArgument(content.isReadable(), "content of %s is empty", key);
         S3Request request = client.newObjectRequest(HttpMethod.PUT, key)
                 .putHeader("if-none-match", "*")

@@ -2,12 +2,14 @@ package io.epochstore.objectstore.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import com.google.common.reflect.Reflection;
 import io.epochstore.emulator.Emulator;
 import io.epochstore.emulator.EmulatorOptions;
 import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ConsumableBuffer;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ObjectStore;
@@ -15,8 +17,11 @@ import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -79,6 +84,29 @@ class EmulatorContractTest extends ObjectStoreContract {
         injectOnce(new FaultAction.LoseResponse());
         var retrying = StoreSession.openStandalone(store, environment, RetryPolicy.BOUNDED);
         assertThat(createAsync(retrying, environment.scheduler())).isEqualTo(CreateResult.ALREADY_EXISTS);
+    }
+
+    @Test
+    void consumableContentIsReleasedOnlyAfterItIsSent() {
+        byte[] bytes = createBytes(20_000_000);
+        ByteBuf memory = Unpooled.directBuffer(bytes.length).writeBytes(bytes);
+        List<ByteBuf> components = IntStream.range(0, 200)
+                .mapToObj(index -> memory.retainedSlice(index * 100_000, 100_000))
+                .toList();
+        var releasedBytes = new AtomicInteger();
+        var content = new ConsumableBuffer(
+                ByteBufAllocator.DEFAULT,
+                components,
+                Hashing.crc32c().hashBytes(bytes).asInt(),
+                sizeBytes -> memory.setZero(releasedBytes.getAndAdd(sizeBytes), sizeBytes));
+
+        assertThat(store.create("c0/key", content)).isEqualTo(CreateResult.CREATED);
+
+        assertThat(releasedBytes).hasValue(bytes.length);
+        assertThat(store.readBytes("c0/key", ByteRange.all()).orElseThrow()).isEqualTo(bytes);
+        assertFailure(() -> store.create("c0/key", content), Kind.REJECTED, "c0/key");
+        content.release();
+        assertThat(memory.release()).isTrue();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.epochstore.simulator;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ConsumableBuffer;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.InMemoryObjectStore;
@@ -195,6 +196,12 @@ public final class SimulatedObjectStore {
 
         @Override
         public CreateResult create(String key, ByteBuf content) {
+            if (content instanceof ConsumableBuffer consumable) {
+                consumable.startUpload(key);
+                ByteBuf sent = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(content));
+                consumable.releaseSentBytes(content.writerIndex());
+                return create(key, sent);
+            }
             byte[] bytes = ByteBufUtil.getBytes(content);
             CreateResult result =
                     call(Operation.CREATE, List.of(key), _ -> backingStore.create(key, Unpooled.wrappedBuffer(bytes)));

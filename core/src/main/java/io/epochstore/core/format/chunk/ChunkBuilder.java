@@ -11,6 +11,7 @@ import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ChecksummedBuffer;
+import io.epochstore.objectstore.ConsumableBuffer;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +76,7 @@ public final class ChunkBuilder implements AutoCloseable {
      * @throws FencedException if a later epoch has collected the object
      */
     public int uploadChunk() {
-        ByteBuf content = finishContent();
+        ByteBuf content = finishContent(null);
         try {
             confirmUpload(store.objects().create(key.format(), content));
         } finally {
@@ -83,9 +85,13 @@ public final class ChunkBuilder implements AutoCloseable {
         return sizeBytes;
     }
 
-    /** Like {@link #uploadChunk}, but does not block. The caller passes the result to {@link #confirmUpload}. */
-    CompletableFuture<CreateResult> startUpload(Scheduler scheduler) {
-        ByteBuf content = finishContent();
+    /**
+     * Like {@link #uploadChunk}, but does not block. The caller passes the result to {@link #confirmUpload}.
+     *
+     * @param onReleased if not null, the content is a {@link ConsumableBuffer} with this listener
+     */
+    CompletableFuture<CreateResult> startUpload(Scheduler scheduler, @Nullable IntConsumer onReleased) {
+        ByteBuf content = finishContent(onReleased);
         CompletableFuture<CreateResult> result = store.objects().createAsync(key.format(), content, scheduler);
         Futures.addListener(result, content::release);
         return result;
@@ -126,11 +132,14 @@ public final class ChunkBuilder implements AutoCloseable {
         sizeBytes += bytes.length;
     }
 
-    private ByteBuf finishContent() {
+    private ByteBuf finishContent(@Nullable IntConsumer onReleased) {
         checkState(footer == null && !extents.isEmpty(), "chunk %s is empty or already has its footer", key);
         footer = new ChunkFooter(extents, (int) contentChecksum.getValue()).encode(store.clusterId());
         addMetadata(footer);
-        var content = new ChecksummedBuffer(allocator, components, objectChecksum.getCrc32c());
+        int crc32c = objectChecksum.getCrc32c();
+        ByteBuf content = onReleased == null
+                ? new ChecksummedBuffer(allocator, components, crc32c)
+                : new ConsumableBuffer(allocator, components, crc32c, onReleased);
         components.clear();
         return content;
     }

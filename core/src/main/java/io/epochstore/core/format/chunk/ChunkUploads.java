@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The concurrent uploads of one checkpoint or compaction batch. Confined to one task, which only waits for them.
@@ -39,6 +41,7 @@ public final class ChunkUploads {
     private record Upload(
             UploadedChunk chunk,
             List<ExtentContent> contents,
+            boolean repeatable,
             ChunkBuilder builder,
             CompletableFuture<CreateResult> result) {}
 
@@ -56,7 +59,15 @@ public final class ChunkUploads {
 
     /** Starts to create {@code key}, whose intent is durable. {@code contents} must stay valid until {@link #awaitChunks} ends. */
     public void startUpload(ChunkKey key, List<ExtentContent> contents) {
-        uploads.add(sendChunk(key, contents, List.of()));
+        uploads.add(sendChunk(key, contents, List.of(), null));
+    }
+
+    /**
+     * Like {@link #startUpload}, but {@code content} is needed only during this call, and its bytes are released as they are
+     * sent. The upload cannot be repeated, so {@link #awaitChunks} omits it if it fails or stalls.
+     */
+    public void startConsumingUpload(ChunkKey key, ExtentContent content, IntConsumer onReleased) {
+        uploads.add(sendChunk(key, List.of(content), List.of(), onReleased));
     }
 
     /** Blocks until all uploads have ended, and returns their chunks in the order of their start, or throws the first failure. */
@@ -69,21 +80,31 @@ public final class ChunkUploads {
         }
         List<UploadedChunk> chunks = new ArrayList<>(uploads.size());
         for (Upload upload : uploads) {
-            upload.builder.confirmUpload(Futures.getCompleted(upload.result));
-            chunks.add(upload.chunk);
+            if (upload.repeatable || !upload.result.isCompletedExceptionally()) {
+                upload.builder.confirmUpload(Futures.getCompleted(upload.result));
+                chunks.add(upload.chunk);
+            }
         }
         return chunks;
     }
 
-    private Upload sendChunk(ChunkKey key, List<ExtentContent> contents, List<ChunkKey> abandonedKeys) {
+    private Upload sendChunk(
+            ChunkKey key,
+            List<ExtentContent> contents,
+            List<ChunkKey> abandonedKeys,
+            @Nullable IntConsumer onReleased) {
         try (var builder = new ChunkBuilder(store, key, allocator)) {
             List<ChunkExtent> extents = new ArrayList<>(contents.size());
             for (ExtentContent content : contents) {
                 extents.add(builder.addExtent(content));
             }
-            CompletableFuture<CreateResult> result = builder.startUpload(scheduler);
+            CompletableFuture<CreateResult> result = builder.startUpload(scheduler, onReleased);
             return new Upload(
-                    new UploadedChunk(key, builder.getSizeBytes(), extents, abandonedKeys), contents, builder, result);
+                    new UploadedChunk(key, builder.getSizeBytes(), extents, abandonedKeys),
+                    contents,
+                    onReleased == null,
+                    builder,
+                    result);
         }
     }
 
@@ -93,8 +114,13 @@ public final class ChunkUploads {
 
     /** Returns whether any upload was repeated. */
     private boolean repeatStalledUploads() {
+        for (Upload upload : uploads) {
+            if (!upload.repeatable && isStalled(upload)) {
+                upload.result.cancel(false);
+            }
+        }
         int[] indexes = IntStream.range(0, uploads.size())
-                .filter(index -> isStalled(uploads.get(index)))
+                .filter(index -> uploads.get(index).repeatable && isStalled(uploads.get(index)))
                 .toArray();
         if (indexes.length == 0) {
             return false;
@@ -109,7 +135,7 @@ public final class ChunkUploads {
             stalled.result.cancel(false);
             List<ChunkKey> abandonedKeys = new ArrayList<>(stalled.chunk.abandonedKeys);
             abandonedKeys.add(stalled.chunk.key);
-            uploads.set(index, sendChunk(newKeys.next(), stalled.contents, abandonedKeys));
+            uploads.set(index, sendChunk(newKeys.next(), stalled.contents, abandonedKeys, null));
         }
         return true;
     }

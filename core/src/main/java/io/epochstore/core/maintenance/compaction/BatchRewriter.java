@@ -3,7 +3,9 @@ package io.epochstore.core.maintenance.compaction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.chunk.ChunkUploads;
+import io.epochstore.core.format.chunk.ChunkUploads.UploadedChunk;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.SegmentChunkKey;
@@ -17,7 +19,7 @@ import io.epochstore.core.write.checkpoint.Transaction;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,52 +30,61 @@ import java.util.function.Consumer;
 final class BatchRewriter {
     private final MaintenanceContext context;
     private final ByteBufAllocator allocator;
-    private final CompactionBatch batch;
+    private final MemoryBudget budget;
+    private final Consumer<CorruptObjectException> onCorruption;
     private final Map<SegmentOffset, SegmentChunkKey> keysByStart = new HashMap<>();
 
     /** All intents of the batch, including those of repeated uploads. */
     private final List<ChunkKey> intents;
 
-    private final List<Output> outputs = new ArrayList<>();
+    /** The jobs whose upload has started and not succeeded. */
+    private final Map<SegmentOffset, CompactionJob> startedJobs = new LinkedHashMap<>();
+
+    private List<Output> outputs = List.of();
 
     private record Output(CompactionJob job, ExtentRow row) {}
 
-    /** Takes over the durable intents {@code keys}, one for each job. */
-    BatchRewriter(
-            MaintenanceContext context, ByteBufAllocator allocator, CompactionBatch batch, List<SegmentChunkKey> keys) {
-        this.context = context;
-        this.allocator = allocator;
-        this.batch = batch;
-        intents = new ArrayList<>(keys);
-        for (SegmentChunkKey key : keys) {
-            keysByStart.put(getStart(key), key);
-        }
-    }
-
     /**
-     * Blocks until the outputs exist.
+     * Takes over the durable intents {@code keys}, one for each job.
      *
      * @param onCorruption told of each damaged or lost input; the jobs that do not need it continue
      */
-    void uploadOutputs(Consumer<CorruptObjectException> onCorruption) {
-        var uploads = new ChunkUploads(context.store(), context.getScheduler(), allocator, this::replaceKeys);
-        List<CompactionJob> startedJobs = new ArrayList<>();
-        Iterator<ChunkUploads.UploadedChunk> chunks;
-        try (var inputs = new BatchInputs(context)) {
-            inputs.readContents(
-                    batch,
-                    (job, content) -> {
-                        uploads.startUpload(requireNonNull(keysByStart.get(job.getStart())), List.of(content));
-                        startedJobs.add(job);
-                    },
-                    onCorruption);
-            chunks = uploads.awaitChunks().iterator();
+    BatchRewriter(
+            MaintenanceContext context,
+            ByteBufAllocator allocator,
+            MemoryBudget budget,
+            List<SegmentChunkKey> keys,
+            Consumer<CorruptObjectException> onCorruption) {
+        this.context = context;
+        this.allocator = allocator;
+        this.budget = budget;
+        this.onCorruption = onCorruption;
+        intents = new ArrayList<>(keys);
+        keys.forEach(key -> keysByStart.put(getStart(key), key));
+    }
+
+    /**
+     * Blocks until the outputs of {@code batch} exist, and closes {@code charge}. Memory limits the rate of compaction, so
+     * the inputs are released as they are sent, and the few jobs whose upload then fails read theirs again.
+     */
+    void uploadOutputs(CompactionBatch batch, BatchCharge charge) {
+        List<Output> uploaded = new ArrayList<>();
+        try (charge) {
+            ChunkUploads uploads = createUploads();
+            try (var inputs = new BatchInputs(context)) {
+                inputs.readContents(
+                        batch,
+                        (job, content) -> uploads.startConsumingUpload(startJob(job), content, charge::recordSentBytes),
+                        onCorruption);
+            }
+            uploads.awaitChunks().forEach(chunk -> uploaded.add(finishJob(chunk)));
         }
-        prefetchPacks(startedJobs);
-        for (CompactionJob job : startedJobs) {
-            outputs.add(new Output(
-                    job, ExtentRow.of(chunks.next().extents().getFirst(), TimeIndex.concatenate(job.inputs()))));
+        if (!startedJobs.isEmpty()) {
+            repeatUploads(new CompactionBatch(List.copyOf(startedJobs.values())))
+                    .forEach(chunk -> uploaded.add(finishJob(chunk)));
         }
+        prefetchPacks(uploaded);
+        outputs = uploaded;
     }
 
     /** Publishes each output whose inputs are unchanged, and abandons all other intents. It may run more than once. */
@@ -93,21 +104,47 @@ final class BatchRewriter {
         ChunkReferences.releaseExtents(rows, replaced, context.getTimeMillis());
     }
 
+    /** Keeps the inputs until the end. Each key gets the same content as before, in case its first upload took effect. */
+    private List<UploadedChunk> repeatUploads(CompactionBatch batch) {
+        try (var _ = new BatchCharge(batch, budget, context.getScheduler());
+                var inputs = new BatchInputs(context)) {
+            ChunkUploads uploads = createUploads();
+            inputs.readContents(
+                    batch, (job, content) -> uploads.startUpload(startJob(job), List.of(content)), onCorruption);
+            return uploads.awaitChunks();
+        }
+    }
+
+    private ChunkUploads createUploads() {
+        return new ChunkUploads(context.store(), context.getScheduler(), allocator, this::replaceKeys);
+    }
+
+    private SegmentChunkKey startJob(CompactionJob job) {
+        startedJobs.put(job.getStart(), job);
+        return requireNonNull(keysByStart.get(job.getStart()));
+    }
+
+    private Output finishJob(UploadedChunk chunk) {
+        CompactionJob job = requireNonNull(startedJobs.remove(getStart(chunk.key())));
+        return new Output(job, ExtentRow.of(chunk.extents().getFirst(), TimeIndex.concatenate(job.inputs())));
+    }
+
     private List<ChunkKey> replaceKeys(List<ChunkKey> stalledKeys) {
-        List<ChunkKey> keys = List.copyOf(context.host()
-                .acquireSegmentIntents(Lists.transform(stalledKeys, key -> getStart((SegmentChunkKey) key))));
+        List<ChunkKey> keys = List.copyOf(
+                context.host().acquireSegmentIntents(Lists.transform(stalledKeys, BatchRewriter::getStart)));
         intents.addAll(keys);
         return keys;
     }
 
-    private static SegmentOffset getStart(SegmentChunkKey key) {
+    private static SegmentOffset getStart(ChunkKey outputKey) {
+        var key = (SegmentChunkKey) outputKey;
         return new SegmentOffset(key.segmentId(), key.startOffset());
     }
 
     /** Fills the block cache, because a table read in the publishing transaction would delay checkpoints. */
-    private void prefetchPacks(List<CompactionJob> jobs) {
+    private void prefetchPacks(List<Output> uploaded) {
         List<ExtentRow> inputs = new ArrayList<>();
-        jobs.forEach(job -> inputs.addAll(job.inputs()));
+        uploaded.forEach(output -> inputs.addAll(output.job.inputs()));
         var _ = context.host().readDurable(version -> {
             ChunkReferences.prefetchPacks(version.metadata(), inputs);
             return version;

@@ -3,12 +3,12 @@ package io.epochstore.core.maintenance.compaction;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Jobs that share their GETs, and thus hold their memory until the last of their uploads ends. */
+/** Jobs that share their GETs, and thus hold their memory until the last of them is sent. */
 record CompactionBatch(List<CompactionJob> jobs, ReadPlan reads) {
     /** A job above the batch size divided by this runs alone: its upload takes so long that others should not wait for it. */
-    private static final int LARGE_JOB_DIVISOR = 4;
+    private static final int LARGE_JOB_DIVISOR = 2;
 
-    private CompactionBatch(List<CompactionJob> jobs) {
+    CompactionBatch(List<CompactionJob> jobs) {
         this(jobs, ReadPlan.coalesceInputs(jobs));
     }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Divides a node's direct memory between appends and compaction. Thread-safe.
  *
- * <p>Both hold their bytes for the duration of a PUT, so the rate of each is proportional to its memory. As the backlog of
+ * <p>Both hold their bytes while they wait for the store, so the rate of each is proportional to its memory. As the backlog of
  * compaction grows, memory moves from the append budget to the compaction budget. That slows the writers and speeds up
  * compaction until their rates are equal (journal/compaction-backlog.md).
  */

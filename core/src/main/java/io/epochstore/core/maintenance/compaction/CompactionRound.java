@@ -170,18 +170,15 @@ final class CompactionRound {
     private void startBatch(
             CompactionBatch batch, List<SegmentChunkKey> keys, Consumer<CorruptObjectException> onCorruption) {
         Scheduler scheduler = context.getScheduler();
-        var rewriter = new BatchRewriter(context, allocator, batch, keys);
-        long chargeBytes = batch.reads().sizeBytes();
+        var rewriter = new BatchRewriter(context, allocator, budget, keys, onCorruption);
         hasStartedBatches = true;
-        budget.acquireBlocking(chargeBytes, scheduler);
+        var charge = new BatchCharge(batch, budget, scheduler);
         batchTasks.add(scheduler.forkAction("compaction-batch", () -> {
             try {
-                rewriter.uploadOutputs(onCorruption);
+                rewriter.uploadOutputs(batch, charge);
             } catch (ObjectStoreException | CorruptObjectException uploadFailure) {
                 failure.set(uploadFailure);
                 batch.jobs().forEach(job -> skippedSegmentIds.add(job.getSegmentId()));
-            } finally {
-                budget.release(chargeBytes);
             }
             CompletableFuture<?> durable = context.submitTransaction(urgency, rewriter::resolveIntents);
             if (urgency == Urgency.IMMEDIATE) {
