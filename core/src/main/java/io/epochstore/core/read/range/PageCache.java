@@ -39,8 +39,8 @@ final class PageCache {
 
     private static final int LOAD_BYTES = PAGE_BYTES + MAX_RANGE_BYTES;
 
-    /** The pages take at most one part in this many of the read budget. */
-    private static final int BUDGET_DIVISOR = 3;
+    /** Consumers resubscribe in any order, so all pages of their lag may be in use at once. */
+    private static final double MAX_BUDGET_FRACTION = 2.0 / 3;
 
     /** The least charge of a page, which bounds the number of entries on the heap. */
     private static final int MIN_CHARGE_BYTES = 16 << 10;
@@ -48,7 +48,7 @@ final class PageCache {
     /** About as many as the cache holds, since a page that is read more rarely would be evicted before its next use. */
     private static final int MAX_CANDIDATES = 256;
 
-    private static final Duration LIFETIME = Duration.ofSeconds(5);
+    private static final Duration LIFETIME = Duration.ofSeconds(8);
     private static final String TENANT = "page cache";
 
     /** Any tenant may wait for a load, so it must not queue behind the other requests of the one that started it. */
@@ -128,7 +128,7 @@ final class PageCache {
 
     @GuardedBy("this")
     private boolean isFull() {
-        return cachedBytes + LOAD_BYTES > budget.getCapacityBytes() / BUDGET_DIVISOR;
+        return cachedBytes + LOAD_BYTES > (long) (MAX_BUDGET_FRACTION * budget.getCapacityBytes());
     }
 
     /** Returns the part of the page's charge that it does not need. */
