@@ -56,6 +56,13 @@ generator fell behind. The earlier code was not run beside them.
 Settling took 10 to 11 s for 21 GB of packs, against 8 s in the simulation. Both targets are missed because of the ingest: at 3.8 CPU-seconds
 a GB, four cores allow 1,050 MB/s in total even if they are never idle.
 
+Compaction also progresses on a degraded store. In single runs on a shared machine, one node took 47 MB/s in 100 segments, with 70 s of faults:
+
+| Faults | Segment chunks written in their first 60 s | `ackP99Ms` | Bytes read for each byte |
+|---|---|---|---|
+| 55 writes a second, a node's share in `store-throttled` | 2.4 GB | 462 | 0.89 |
+| Those of `store-brownout` | 2.1 GB | 620 | 0.94 |
+
 ## Bounding the backlog
 
 Delaying checkpoints would stall a container's log, and with it the light tenants. Instead the backlog moves memory from appends to
