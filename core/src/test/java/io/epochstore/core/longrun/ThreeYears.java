@@ -15,7 +15,7 @@ import java.util.Locale;
 import java.util.function.ToLongFunction;
 
 /**
- * Three years of one container of the fleet under two-year retention, both divided by {@code scale}. Background work keeps its
+ * Three (or {@code years}) years of one container of the fleet under two-year retention, both divided by {@code scale}. Background work keeps its
  * real periods and rates, so the stored objects and the tables are smaller by that factor. It prints a CSV series.
  *
  * <p>The application starts new segments every real day, and deletes them once they have expired. The container changes its
@@ -78,7 +78,7 @@ final class ThreeYears {
         generator = startDay();
     }
 
-    /** Compares the last third of the third year with the third before it, over which unbounded growth would add 13%. */
+    /** Compares the last two real days, since requests vary with the age of the segments. Linear growth would add over 13%. */
     void verifySteadyState() {
         List<Sample> samples = new ArrayList<>();
         System.out.println(CSV_HEADER);
@@ -114,7 +114,6 @@ final class ThreeYears {
                 - store.getTraffic("PUT log").requestCount();
         long getCount = store.getTraffic("GET").requestCount();
         long durationMillis = fixture.getTimeMillis() - startMillis;
-        store.printDailyTraffic(durationMillis);
         return new Sample(
                 AgedTables.sumSizeBytes(fixture.readVersion().journal().tables()),
                 store.getKeys().size(),
@@ -157,13 +156,12 @@ final class ThreeYears {
         return new LoadGenerator(fixture, segmentIds, bytesPerSecond);
     }
 
-    private static void assertGrowthBelow(
+    private void assertGrowthBelow(
             double maxRatio, String name, List<Sample> samples, ToLongFunction<Sample> metric) {
-        List<Long> sums = Lists.partition(samples, SAMPLES_PER_YEAR / 3).stream()
-                .map(period -> period.stream().mapToLong(metric).sum())
+        int samplesPerDay = (int) (LongRunFixture.DAY_MILLIS / (readingMillis * READINGS_PER_SAMPLE));
+        List<Long> newestSums = Lists.partition(samples.reversed(), samplesPerDay).stream()
+                .map(day -> day.stream().mapToLong(metric).sum())
                 .toList();
-        assertThat((double) sums.getLast() / sums.get(sums.size() - 2))
-                .as("growth of %s", name)
-                .isLessThan(maxRatio);
+        assertThat((double) newestSums.get(0) / newestSums.get(1)).as("growth of %s", name).isLessThan(maxRatio);
     }
 }
