@@ -1,5 +1,6 @@
 package io.epochstore.core.format.chunk;
 
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstore.core.format.chunk.ChunkExtent.BLOCK_BYTES;
 
@@ -28,6 +29,7 @@ public final class ChunkReader {
     public static final int MAX_SKIPPED_BYTES = 256 << 10;
 
     private static final int FOOTER_PREFETCH_BYTES = 16 << 10;
+    private static final int SINGLE_EXTENT_FOOTER_BYTES = 512;
 
     private final ContainerStore store;
     private final Scheduler scheduler;
@@ -96,7 +98,8 @@ public final class ChunkReader {
 
     /** Returns the extents that the footer of the chunk {@code key} describes, in order of position. */
     public List<ChunkExtent> readFooter(ChunkKey key) {
-        try (ObjectContent content = readContent(key, ByteRange.ofSuffix(FOOTER_PREFETCH_BYTES))) {
+        int prefetchBytes = key instanceof SegmentChunkKey ? SINGLE_EXTENT_FOOTER_BYTES : FOOTER_PREFETCH_BYTES;
+        try (ObjectContent content = readContent(key, ByteRange.ofSuffix(prefetchBytes))) {
             byte[] suffix = content.toByteArray();
             var reader = new BinaryReader(key.format(), suffix);
             int envelopeEnd = Math.max(0, suffix.length - Integer.BYTES);

@@ -48,7 +48,6 @@ record CheckContext(
 
     <T> boolean verifyAll(
             int concurrency, List<T> items, ToLongFunction<T> verifier, BiPredicate<Version, T> isReferenced) {
-        findings.addToTotal(Total.CHECKED_OBJECTS, items.size());
         List<Failure<T>> failures = new ArrayList<>();
         try {
             // The rereads of all failed items share one timeout.
@@ -72,6 +71,8 @@ record CheckContext(
             }
             failures.forEach(failure -> findings.addDamage(failure.exception()));
             return false;
+        } finally {
+            findings.addToTotal(Total.CHECKED_OBJECTS, items.size());
         }
     }
 
