@@ -156,12 +156,13 @@ final class ThreeYears {
         return new LoadGenerator(fixture, segmentIds, bytesPerSecond);
     }
 
-    private void assertGrowthBelow(
-            double maxRatio, String name, List<Sample> samples, ToLongFunction<Sample> metric) {
+    private void assertGrowthBelow(double maxRatio, String name, List<Sample> samples, ToLongFunction<Sample> metric) {
         int samplesPerDay = (int) (LongRunFixture.DAY_MILLIS / (readingMillis * READINGS_PER_SAMPLE));
         List<Long> newestSums = Lists.partition(samples.reversed(), samplesPerDay).stream()
                 .map(day -> day.stream().mapToLong(metric).sum())
                 .toList();
-        assertThat((double) newestSums.get(0) / newestSums.get(1)).as("growth of %s", name).isLessThan(maxRatio);
+        assertThat((double) newestSums.get(0) / newestSums.get(1))
+                .as("growth of %s", name)
+                .isLessThan(maxRatio);
     }
 }

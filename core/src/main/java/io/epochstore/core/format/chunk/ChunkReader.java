@@ -1,6 +1,5 @@
 package io.epochstore.core.format.chunk;
 
-import io.epochstore.core.format.layout.SegmentChunkKey;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstore.core.format.chunk.ChunkExtent.BLOCK_BYTES;
 
@@ -8,6 +7,7 @@ import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.runtime.Scheduler;

@@ -1,0 +1,42 @@
+# The audit and fsck at two years of history
+
+## Requested audits
+
+An audit of 5 million chunks takes 49 minutes, and the hottest container renews its epoch after 38. The cursor is now in the tables. The
+harder question was what a retry means:
+
+- **Joining the running audit** is wrong for a new caller, whose orphan may lie behind the cursor. That is now a mutant.
+- **Restarting on each call** is the old failure, under moves.
+- **A ticket from the server** needs two calls.
+- **A token from the client** was chosen, as for creations. New callers share one queued audit. An older client has no token, so after each move it waits
+  for a further audit.
+
+An audit that ends within 5 s writes no state.
+
+## Late orphans and the rotation
+
+Pacing alone cannot remove a PUT that is three hours late within a day, since the rotation takes days. Listing the system chunks of every old epoch
+daily would take 110,000 LISTs in the hottest container. A fourth audit of fenced epochs, after 8 hours, takes four for each epoch. The orphan lasted
+12.7 hours instead of 3.4 days. A PUT that is more than 8 to 16 hours late still waits for the rotation.
+
+The rotation's pace comes from the previous rotation's key count, or at first from the size of the tables. That guess is wrong by up to a factor of two,
+so the remainder after five days is listed without pacing. With 10 million chunks, the first two rotations took 2.8 and 5.0 days. One listing does about
+1,700 keys a second, so the bound of a week holds up to several hundred million keys.
+
+## fsck
+
+The check was bound by latency: 8 footers in flight, and then one LIST after each classification. With 64 footers and a prefetched page, a container
+went from 239 to 968 objects a second in simulation, or 5.1 days for 6.8 billion objects. Payloads stay at 8, which bounds memory.
+
+On real processes (four shared cores of an overloaded machine, with the emulator on the same ones), 16 containers reached only about 3,000 footers a
+second. `fsck` used 0.2 ms of CPU for each, and the emulator 0.45 ms. The simulated rate therefore needs about three free cores, and is not confirmed. That run
+read 16 KiB for each footer; a segment chunk's now takes 512 bytes.
+
+Resuming by container was not enough, because the hottest takes a day. A checkpoint holds the findings together with the position, so a resumed
+report equals an uninterrupted one. The command also stopped keeping all segments for its report, which would have been 29 million.
+
+## Three years
+
+The first run of the hottest container failed its own check: GETs rose 5.8% between the last two thirds of year 3, against a limit of 5%. A real day is
+1.4 of its scaled years, so those windows compared different ages of the daily segments. Over six years, the last two whole days differed by 0.2%. The check
+now compares whole days, with the same limits.
