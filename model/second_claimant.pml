@@ -1,7 +1,7 @@
 /* The store loses an epoch record at any time, so that two claimants can each create it. Each chooses a log bucket.
  * A third contender takes the epoch over, and collects what it no longer needs. Any process may pause.
  * Each MUTANT_* and UNSAFE_* flag removes one rule of docs/takeover.md and must violate an assertion.
- * Code: claimant is JournalWriter.confirmClaim and EpochLog; contender is EpochRecovery and JournalStateBuilder. */
+ * Code: claimant is EpochTransition; contender is EpochRecovery and JournalStateBuilder. */
 
 #define ABSENT 0
 #define SEAL 9

@@ -139,10 +139,10 @@ final class EpochTransition {
                     scope.getRequestCount(),
                     scope.getListRequestCount());
             var journal = new JournalWriter(scope.getStore(), environment, state.journal());
-            journal.confirmClaim(takeover.getAttemptId());
+            
             var _ = RequestClass.APPEND.call(() -> warmUpTables(state.journal()));
 
-            tasks.await(journal.whenClaimConfirmed());
+            tasks.await(journal.confirmClaim(takeover.getAttemptId()));
             return new Claim(state, journal, takeover.getAttemptId(), cost);
         });
     }

@@ -225,9 +225,8 @@ final class TestNode {
             epoch = state.journal().epoch();
             recoveredCount = countOperations(state);
             journal = new JournalWriter(store, environment, state.journal());
-            // Like an owner of format 2, so that a scenario decides the content of every journal slot.
-            journal.whenClaimConfirmed().complete(null);
-            log = new EpochLog(store, journal, scheduler, executor, this);
+            
+            log = new EpochLog(store, state.journal(), scheduler, executor, this);
         }
 
         @Override

@@ -26,7 +26,7 @@ public final class JournalWriter {
     private final Environment environment;
     private final SerialExecutor executor;
     private final JournalState firstVersion;
-    private final CompletableFuture<Void> confirmed = new CompletableFuture<>();
+    
     private volatile JournalState state;
 
     // Confined to the executor.
@@ -54,21 +54,14 @@ public final class JournalWriter {
         return firstVersion;
     }
 
-    /** Starts to write {@code attemptId} to the first slot. Call it before {@link #submit}. */
-    public void confirmClaim(UUID attemptId) {
-        Futures.addCallback(
-                submit(List.of(new JournalEdit.ConfirmClaim(attemptId, state.placement()))),
-                _ -> confirmed.complete(null),
-                confirmed::completeExceptionally);
-    }
-
     /**
-     * Returns a future that completes when {@link #confirmClaim} has committed. The owner must neither answer nor write its log before: if the
-     * store has lost an epoch record, two contenders can each have created it.
-     */
-    public CompletableFuture<Void> whenClaimConfirmed() {
-        return confirmed;
-    }
+ * Commits {@code attemptId} in the first slot. If the store has lost an epoch record, two contenders can each have created
+ * it, so until then the owner must neither answer nor write its log: its chunk would move the log's seal above a slot that
+ * the other claimant writes later.
+ */
+public CompletableFuture<JournalState> confirmClaim(UUID attemptId) {
+return submit(List.of(new JournalEdit.ConfirmClaim(attemptId, state.placement())));
+}
 
     /**
      * Starts no further record, and returns the last version once the record in flight has committed. Queued and later

@@ -1,5 +1,6 @@
 package io.epochstore.core.format.log;
 
+import io.epochstore.core.format.journal.JournalState;
 import com.google.common.collect.Iterables;
 import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -86,26 +87,23 @@ public final class EpochLog implements AutoCloseable {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private long committedOffset;
     private long nextOffset;
-    private boolean claimConfirmed;
+    
     private boolean appendRequested;
     private boolean pulling;
     private boolean stopping;
     private boolean closed;
 
-    /** Creates the log of the epoch whose journal is {@code journal}. */
+    /** Creates the log of the epoch of {@code journal}, whose claim must be confirmed. */
     public EpochLog(
-            ContainerStore store, JournalWriter journal, Scheduler scheduler, SerialExecutor executor, Source source) {
+            ContainerStore store, JournalState journal, Scheduler scheduler, SerialExecutor executor, Source source) {
         this.store = store;
         this.scheduler = scheduler;
         this.executor = executor;
         this.source = source;
-        epoch = journal.getState().epoch();
-        buckets = journal.getState().placement().logBuckets();
+        epoch = journal.epoch();
+        buckets = journal.placement().logBuckets();
         majority = LogQuorum.computeMajority(buckets.size());
-        Futures.addCallback(
-                journal.whenClaimConfirmed(),
-                _ -> executor.execute(this::onClaimConfirmed),
-                cause -> executor.execute(() -> failLog(cause)));
+        
     }
 
     /** Returns the lowest uncommitted slot. */
@@ -156,7 +154,7 @@ public final class EpochLog implements AutoCloseable {
             return;
         }
         pulling = true;
-        while (appendRequested && !closed && !stopping && hasFreeSlot() && tryAcquirePermits()) {
+        while (appendRequested && !closed && !stopping && window.size() < Format.LOG_WINDOW && tryAcquirePermits()) {
             appendRequested = false;
             LogChunk chunk = source.takeChunk(getNextSlot(), committedOffset);
             if (chunk != null) {
@@ -169,10 +167,7 @@ public final class EpochLog implements AutoCloseable {
         }
     }
 
-    /** Only the confirmed claimant writes the log. Another's chunk would move the seal above a slot that this one reuses. */
-    private boolean hasFreeSlot() {
-        return claimConfirmed && window.size() < Format.LOG_WINDOW;
-    }
+    
 
     /** Returns whether a majority of the buckets permit a PUT. Otherwise each permit continues the pull when it arrives. */
     private boolean tryAcquirePermits() {
@@ -209,10 +204,7 @@ public final class EpochLog implements AutoCloseable {
         }
     }
 
-    private void onClaimConfirmed() {
-        claimConfirmed = true;
-        pullChunks();
-    }
+    
 
     private void onCopyStored(PendingChunk pending, LogKey copy) {
         if (++pending.storedCount == 1) {

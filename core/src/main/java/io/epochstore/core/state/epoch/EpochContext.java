@@ -72,7 +72,7 @@ public record EpochContext(
         Futures.addCallback(future, result -> executor.execute(() -> onResult.accept(result)), failureHandler);
     }
 
-    /** Blocks until a GET gets an answer and the claim is confirmed, and throws {@link FencedException} if the next epoch exists. */
+    /** Blocks until a GET gets an answer, and throws {@link FencedException} if the next epoch exists. */
     public void throwIfSuperseded() {
         retryUntilReadable(
                 () -> {
@@ -80,7 +80,7 @@ public record EpochContext(
                     return epoch();
                 },
                 _ -> {});
-        getScheduler().await(journal.whenClaimConfirmed());
+        
     }
 
     /**

@@ -137,7 +137,10 @@ public final class CommitSchedule {
         private boolean due = true;
         private boolean closed;
         private long lastWriteNanos = clock.nanoTime();
-        private long latencyNanos = CommitPolicy.SLOW_LOG_LATENCY.toNanos();
+        
+/** Starts at 0, so that the appends that a takeover has delayed do not also wait for a full period. */
+private long latencyNanos;
+
         private double smoothedBytes;
         private double smoothedNanos = 1;
 

@@ -36,10 +36,8 @@ class EpochLogTest {
                     ? new StoreFault.Delay(Duration.ofSeconds(1))
                     : new StoreFault.None());
             SerialExecutor executor = environment.scheduler().newSerialExecutor();
-            var journal = new JournalWriter(store, environment, JournalState.createInitial(0));
-            journal.confirmClaim(new UUID(3, 4));
-            environment.scheduler().await(journal.whenClaimConfirmed());
-            var writer = new EpochLog(store, journal, environment.scheduler(), executor, new EpochLog.Source() {
+            
+            var writer = new EpochLog(store, JournalState.createInitial(0), environment.scheduler(), executor, new EpochLog.Source() {
                 @Override
                 public LogChunk takeChunk(LogKey slot, long committedOffset) {
                     return new LogBatch().assembleChunk(store.clusterId(), slot, committedOffset, 0, allocator);
