@@ -139,7 +139,7 @@ final class EpochTransition {
                     scope.getRequestCount(),
                     scope.getListRequestCount());
             var journal = new JournalWriter(scope.getStore(), environment, state.journal());
-            
+
             var _ = RequestClass.APPEND.call(() -> warmUpTables(state.journal()));
 
             tasks.await(journal.confirmClaim(takeover.getAttemptId()));

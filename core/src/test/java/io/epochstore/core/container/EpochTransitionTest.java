@@ -17,6 +17,7 @@ import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.tools.fsck.FsckReport;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -121,6 +122,29 @@ class EpochTransitionTest {
             cluster.getObjects().remove("c3/E1/log/O2.b2");
             failLogBucket(cluster, 3);
             assertThat(cluster.readAll(cluster.openContainer("third"), writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void damagedExtentKeepsOneCopyOfItsLogChunk() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.append(owner, writer.newAppend(1, "one"));
+            cluster.sleepMillis(1000);
+            owner.close();
+            List<byte[]> copies = cluster.findKeys("E1/log/O2").stream()
+                    .map(cluster.getObjects()::get)
+                    .toList();
+            copies.forEach(bytes -> bytes[bytes.length - 1]++);
+
+            Container next = cluster.openContainer("next");
+            cluster.await(next.checkpointNow());
+            copies.forEach(bytes -> bytes[bytes.length - 1]--);
+
+            assertThat(cluster.runFsck().problems()).isEmpty();
+            assertThat(cluster.readAll(next, writer)).isEqualTo("one");
         });
     }
 

@@ -225,7 +225,7 @@ final class TestNode {
             epoch = state.journal().epoch();
             recoveredCount = countOperations(state);
             journal = new JournalWriter(store, environment, state.journal());
-            
+
             log = new EpochLog(store, state.journal(), scheduler, executor, this);
         }
 

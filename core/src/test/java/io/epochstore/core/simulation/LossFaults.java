@@ -112,6 +112,7 @@ final class LossFaults {
     private boolean tryLoseTail(Instance owner, TakeoverHint position) {
         int containerId = owner.containerId();
         if (position.epoch() != cluster.getLatestEpoch(containerId)
+                || cluster.getSecondClaimants().wasClaimSent(containerId, position.epoch() + 1)
                 || hasJournalSeal(containerId, position.epoch())
                 || cluster.getLostObjects().findEvidence(containerId).isPresent()
                 || cluster.getLiveInstances().stream()

@@ -27,6 +27,7 @@ final class SecondClaimants {
     private final RandomChoices choices;
     private final Set<EpochKey> decidedEpochs = new HashSet<>();
     private final Set<EpochKey> duplicatedEpochs = new HashSet<>();
+    private final Set<String> sentClaims = new HashSet<>();
     private boolean enabled;
 
     SecondClaimants(SimulatedObjectStore store, History history, RandomChoices choices) {
@@ -47,10 +48,18 @@ final class SecondClaimants {
         this.enabled = enabled;
     }
 
+    /** Returns whether a create of the record of {@code epoch} was sent. It can execute after its sender has died. */
+    boolean wasClaimSent(int containerId, long epoch) {
+        return sentClaims.contains(new EpochKey(containerId, epoch).format());
+    }
+
     ObjectStore decorateStore(ObjectStore store) {
         return new ForwardingObjectStore(store) {
             @Override
             public CreateResult create(String key, ByteBuf content) {
+                if (key.contains("/epoch/")) {
+                    sentClaims.add(key);
+                }
                 CreateResult result = delegate.create(key, content);
                 if (enabled
                         && result == CreateResult.ALREADY_EXISTS

@@ -26,7 +26,7 @@ public final class JournalWriter {
     private final Environment environment;
     private final SerialExecutor executor;
     private final JournalState firstVersion;
-    
+
     private volatile JournalState state;
 
     // Confined to the executor.
@@ -55,13 +55,13 @@ public final class JournalWriter {
     }
 
     /**
- * Commits {@code attemptId} in the first slot. If the store has lost an epoch record, two contenders can each have created
- * it, so until then the owner must neither answer nor write its log: its chunk would move the log's seal above a slot that
- * the other claimant writes later.
- */
-public CompletableFuture<JournalState> confirmClaim(UUID attemptId) {
-return submit(List.of(new JournalEdit.ConfirmClaim(attemptId, state.placement())));
-}
+     * Commits {@code attemptId} in the first slot. If the store has lost an epoch record, two contenders can each have created
+     * it, so until then the owner must neither answer nor write its log: its chunk would move the log's seal above a slot that
+     * the other claimant writes later.
+     */
+    public CompletableFuture<JournalState> confirmClaim(UUID attemptId) {
+        return submit(List.of(new JournalEdit.ConfirmClaim(attemptId, state.placement())));
+    }
 
     /**
      * Starts no further record, and returns the last version once the record in flight has committed. Queued and later

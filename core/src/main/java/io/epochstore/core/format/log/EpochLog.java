@@ -1,8 +1,7 @@
 package io.epochstore.core.format.log;
 
-import io.epochstore.core.format.journal.JournalState;
 import com.google.common.collect.Iterables;
-import io.epochstore.core.format.journal.JournalWriter;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.Format;
@@ -87,7 +86,7 @@ public final class EpochLog implements AutoCloseable {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private long committedOffset;
     private long nextOffset;
-    
+
     private boolean appendRequested;
     private boolean pulling;
     private boolean stopping;
@@ -103,7 +102,6 @@ public final class EpochLog implements AutoCloseable {
         epoch = journal.epoch();
         buckets = journal.placement().logBuckets();
         majority = LogQuorum.computeMajority(buckets.size());
-        
     }
 
     /** Returns the lowest uncommitted slot. */
@@ -167,8 +165,6 @@ public final class EpochLog implements AutoCloseable {
         }
     }
 
-    
-
     /** Returns whether a majority of the buckets permit a PUT. Otherwise each permit continues the pull when it arrives. */
     private boolean tryAcquirePermits() {
         int grantedCount = 0;
@@ -203,8 +199,6 @@ public final class EpochLog implements AutoCloseable {
                     cause -> executor.execute(() -> onCopyFailed(pending, cause)));
         }
     }
-
-    
 
     private void onCopyStored(PendingChunk pending, LogKey copy) {
         if (++pending.storedCount == 1) {

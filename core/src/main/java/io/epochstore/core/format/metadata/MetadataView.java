@@ -236,7 +236,7 @@ public sealed class MetadataView permits MetadataBatch {
                         .isPresent();
     }
 
-    /** Returns whether a damaged extent keeps the checkpointed log chunk {@code key}. */
+    /** Returns whether a damaged extent keeps the checkpointed log chunk {@code key}. It keeps only one copy. */
     public boolean isReferenced(LogKey key) {
         return rows.scan(
                         Table.DAMAGED_EXTENTS.encodeKey(key.epoch(), key.offset()),

@@ -80,7 +80,6 @@ public record EpochContext(
                     return epoch();
                 },
                 _ -> {});
-        
     }
 
     /**

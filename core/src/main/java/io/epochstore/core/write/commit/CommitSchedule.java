@@ -137,9 +137,9 @@ public final class CommitSchedule {
         private boolean due = true;
         private boolean closed;
         private long lastWriteNanos = clock.nanoTime();
-        
-/** Starts at 0, so that the appends that a takeover has delayed do not also wait for a full period. */
-private long latencyNanos;
+
+        /** Starts at 0, so that the appends that a takeover has delayed do not also wait for a full period. */
+        private long latencyNanos;
 
         private double smoothedBytes;
         private double smoothedNanos = 1;

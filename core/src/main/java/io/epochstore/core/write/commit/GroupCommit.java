@@ -90,8 +90,8 @@ public final class GroupCommit implements EpochLog.Source {
         this.listener = listener;
         this.stallTimer = new OneShotTimer(context.executor(), this::detachOpenPayloads);
         this.schedule = nodeSchedule.createEntry(context.executor(), this::writeIfSlotAvailable);
-        this.writer =
-                new EpochLog(context.store(), context.journal().getState(), context.getScheduler(), context.executor(), this);
+        this.writer = new EpochLog(
+                context.store(), context.journal().getState(), context.getScheduler(), context.executor(), this);
     }
 
     /** Returns the lowest uncommitted log slot. Thread-safe. */

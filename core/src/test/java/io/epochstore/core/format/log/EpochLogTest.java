@@ -3,7 +3,6 @@ package io.epochstore.core.format.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.format.journal.JournalState;
-import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.FencedException;
@@ -36,24 +35,25 @@ class EpochLogTest {
                     ? new StoreFault.Delay(Duration.ofSeconds(1))
                     : new StoreFault.None());
             SerialExecutor executor = environment.scheduler().newSerialExecutor();
-            
-            var writer = new EpochLog(store, JournalState.createInitial(0), environment.scheduler(), executor, new EpochLog.Source() {
-                @Override
-                public LogChunk takeChunk(LogKey slot, long committedOffset) {
-                    return new LogBatch().assembleChunk(store.clusterId(), slot, committedOffset, 0, allocator);
-                }
 
-                @Override
-                public void onCommitted(LogChunk chunk) {
-                    committedOffsets.add(chunk.header().key().offset());
-                    chunk.close();
-                }
+            var writer = new EpochLog(
+                    store, JournalState.createInitial(0), environment.scheduler(), executor, new EpochLog.Source() {
+                        @Override
+                        public LogChunk takeChunk(LogKey slot, long committedOffset) {
+                            return new LogBatch().assembleChunk(store.clusterId(), slot, committedOffset, 0, allocator);
+                        }
 
-                @Override
-                public void onFailed(Throwable cause) {
-                    failures.add(cause);
-                }
-            });
+                        @Override
+                        public void onCommitted(LogChunk chunk) {
+                            committedOffsets.add(chunk.header().key().offset());
+                            chunk.close();
+                        }
+
+                        @Override
+                        public void onFailed(Throwable cause) {
+                            failures.add(cause);
+                        }
+                    });
             executor.execute(writer::requestAppend);
             environment.scheduler().sleep(Duration.ofSeconds(1));
             executor.execute(() -> {

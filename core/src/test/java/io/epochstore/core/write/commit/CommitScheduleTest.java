@@ -61,7 +61,7 @@ class CommitScheduleTest {
             var container = new TestContainer(node, 0, 70);
             container.submitRequest();
             node.unreadInput.add(container::submitRequest);
-            node.sleep(CommitPolicy.ADAPTIVE.baseInterval().plusMillis(30));
+            node.sleep(CommitPolicy.ADAPTIVE.minInterval().plusMillis(10));
 
             assertThat(node.tickCount).isOne();
             assertThat(container.writeCount).isEqualTo(2);
