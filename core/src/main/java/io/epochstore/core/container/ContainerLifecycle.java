@@ -288,6 +288,27 @@ final class ContainerLifecycle {
         executor.schedule(DAMAGED_RETRY_DELAY, () -> {
             if (phase == Phase.DAMAGED) {
                 claimEpoch(hint);
+                leaveDamagedWhileQueued(damage.getKey());
+            }
+        });
+    }
+
+    /** A takeover can wait long for its node's budget, and the container must not report damage that has ended meanwhile. */
+    private void leaveDamagedWhileQueued(String key) {
+        EpochTransition attempt = transition;
+        executor.schedule(DAMAGED_RETRY_DELAY, () -> {
+            if (phase == Phase.DAMAGED && attempt.equals(transition)) {
+                continueAfter(attempt.waitsOnlyForBudget(key).exceptionally(_ -> false), readable -> {
+                    if (phase != Phase.DAMAGED || !attempt.equals(transition)) {
+                        return;
+                    }
+                    if (readable) {
+                        phase = Phase.OPENING;
+                        blockedTakeover = null;
+                    } else {
+                        leaveDamagedWhileQueued(key);
+                    }
+                });
             }
         });
     }

@@ -88,6 +88,11 @@ final class EpochTransition {
         return forkClaim(() -> takeover.acceptGrant(nodeId, grant));
     }
 
+    /** See {@link Takeover#waitsOnlyForBudget}. The result fails if {@code key} is corrupt. */
+    CompletableFuture<Boolean> waitsOnlyForBudget(String key) {
+        return tasks.fork("recheck-damage", () -> takeover.waitsOnlyForBudget(key));
+    }
+
     /** Creates the epoch after {@code stopped} for the instance that made {@code offer}. */
     CompletableFuture<HandoffGrant> grantEpoch(StoppedEpoch stopped, HandoffOffer offer) {
         return tasks.fork(

@@ -7,17 +7,22 @@ import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.EpochPlacement;
+import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BucketBehindException;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.IncompatibleStoreException;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.log.LogQuorum;
+import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.recovery.EpochRecovery.SealedEpoch;
 import io.epochstore.runtime.Environment;
@@ -261,6 +266,22 @@ public final class Takeover {
             }
         }
         return Optional.empty();
+    }
+
+    /**
+     * Returns whether a step still waits for the budget, and {@code keyText}, which stopped an earlier one, is readable again.
+     * Takes no charge, and may run beside that step.
+     */
+    public boolean waitsOnlyForBudget(String keyText) {
+        return account.isQueued()
+                && switch (ChunkKey.parse(keyText).orElse(null)) {
+                    case EpochKey key -> EpochRecord.read(store, key.epoch()).isPresent();
+                    case JournalKey key ->
+                        !(JournalRecord.readSlot(store, key) instanceof Slot.Absent) || store.isSuperseded(key.epoch());
+                    case LogKey key ->
+                        !(new LogReader(store).readSlot(key) instanceof Slot.Absent) || store.isSuperseded(key.epoch());
+                    case null, default -> false;
+                };
     }
 
     /** Returns the time in which the latest {@link #claim} scanned and sealed the previous epoch. */

@@ -179,6 +179,13 @@ public final class TakeoverBudget {
             });
         }
 
+        /** Returns whether a step waits for its admission. */
+        public boolean isQueued() {
+            synchronized (TakeoverBudget.this) {
+                return queued.contains(this);
+            }
+        }
+
         /** Releases all charges and cancels all waits. Idempotent. */
         public void close() {
             List<Waiter> cancelled;

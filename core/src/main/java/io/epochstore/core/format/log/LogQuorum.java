@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Reads and seals log slots that have one or three copies. No method waits for a minority of the buckets, unless it says
@@ -113,42 +114,44 @@ public record LogQuorum(
      * runs {@code onBlocked} between attempts.
      */
     public Optional<LogChunk> readChunk(LogHeader header, List<LogKey> copies, Runnable onBlocked) {
-        while (true) {
-            try (var requests = prepareRequests(
-                    copies,
-                    (bucket, copy) -> new LogReader(bucket).readChunk(header, copy),
-                    chunk -> chunk.ifPresent(LogChunk::close))) {
-                Optional<LogKey> found = findContent(requests, Optional::isPresent);
-                if (found.isPresent() || requests.getRunningCopies().isEmpty()) {
-                    return takeContent(requests, found);
-                }
-            }
-            onBlocked.run();
-            scheduler.sleep(LAST_COPY_TIMEOUT);
-        }
+        return readIntactCopy(
+                copies, (bucket, copy) -> new LogReader(bucket).readChunk(header, copy), LogChunk::close, onBlocked);
     }
 
-    /** Like {@link LogReader#readPayload}, from any intact copy. */
-    public Optional<ByteBuf> readPayload(SegmentOperations segment, List<LogKey> copies, long offset, int length) {
+    /** Like {@link #readChunk}, for {@link LogReader#readPayload}. */
+    public Optional<ByteBuf> readPayload(
+            SegmentOperations segment, List<LogKey> copies, long offset, int length, Runnable onBlocked) {
         return readIntactCopy(
                 copies,
                 (bucket, copy) -> new LogReader(bucket).readPayload(copy, segment, offset, length),
-                ByteBuf::release);
+                ByteBuf::release,
+                onBlocked);
     }
 
     /** Creates {@code target} with the verified content of any of {@code copies}. */
     public void copyChunk(LogHeader header, List<LogKey> copies, LogKey target) {
+        Supplier<CorruptObjectException> missing =
+                () -> CorruptObjectException.forMissingObject(header.key(), "an earlier read found it present");
         try (LogChunk chunk = readIntactCopy(
-                        copies, (bucket, copy) -> new LogReader(bucket).readChunk(header, copy), LogChunk::close)
-                .orElseThrow(() ->
-                        CorruptObjectException.forMissingObject(header.key(), "an earlier read found it present"))) {
-            // The read has verified only the payloads.
-            var _ = Envelope.decode(
-                    store.clusterId(),
-                    header.key(),
-                    ByteBufUtil.getBytes(chunk.bytes(), 0, header.sizeBytes() - header.getPayloadBytes()));
+                        copies, (bucket, copy) -> readWithEnvelope(bucket, header, copy), LogChunk::close, () -> {
+                            throw missing.get();
+                        })
+                .orElseThrow(missing)) {
             SlotWriter.writeSlot(store, target, chunk.bytes());
         }
+    }
+
+    /** {@link LogReader#readChunk} verifies only the payloads. */
+    private static Optional<LogChunk> readWithEnvelope(ContainerStore bucket, LogHeader header, LogKey copy) {
+        return new LogReader(bucket).readChunk(header, copy).map(chunk -> {
+            try (chunk) {
+                var _ = Envelope.decode(
+                        bucket.clusterId(),
+                        copy,
+                        ByteBufUtil.getBytes(chunk.bytes(), 0, header.sizeBytes() - header.getPayloadBytes()));
+                return new LogChunk(header, chunk.bytes().retain());
+            }
+        });
     }
 
     private Slot<StoredLogHeader> readCopy(ContainerStore bucket, LogKey copy) {
@@ -188,9 +191,19 @@ public record LogQuorum(
     }
 
     private <T> Optional<T> readIntactCopy(
-            List<LogKey> copies, BiFunction<ContainerStore, LogKey, Optional<T>> read, Consumer<T> release) {
-        try (var requests = prepareRequests(copies, read, result -> result.ifPresent(release))) {
-            return takeContent(requests, findContent(requests, Optional::isPresent));
+            List<LogKey> copies,
+            BiFunction<ContainerStore, LogKey, Optional<T>> read,
+            Consumer<T> release,
+            Runnable onBlocked) {
+        while (true) {
+            try (var requests = prepareRequests(copies, read, result -> result.ifPresent(release))) {
+                Optional<LogKey> found = findContent(requests, Optional::isPresent);
+                if (found.isPresent() || requests.getRunningCopies().isEmpty()) {
+                    return takeContent(requests, found);
+                }
+            }
+            onBlocked.run();
+            scheduler.sleep(LAST_COPY_TIMEOUT);
         }
     }
 

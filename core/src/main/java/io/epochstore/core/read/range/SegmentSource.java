@@ -130,11 +130,23 @@ final class SegmentSource implements ReadSource {
         try {
             return logReader
                     .readPayload(
-                            operations, context.listLogCopies(chunk.getHeader().key()), offset, length)
+                            operations,
+                            context.listLogCopies(chunk.getHeader().key()),
+                            offset,
+                            length,
+                            () -> throwIfCollected(chunk))
                     .orElseThrow(chunk::newMissingException);
         } catch (CorruptObjectException failure) {
             throw UnreadableRangeException.withDefaultRange(
                     failure, operations.segmentId(), operations.startOffset(), operations.getEndOffset());
         }
+    }
+
+    /** Ends the wait for a log bucket that is down, if a checkpoint or a successor explains why the others lack the chunk. */
+    private void throwIfCollected(LiveChunk chunk) {
+        if (!context.journal().getState().isLiveLog(chunk.getHeader().key())) {
+            throw chunk.newMissingException();
+        }
+        context.throwIfSuperseded();
     }
 }
