@@ -68,7 +68,7 @@ final class DamageMonitor {
         return switch (key) {
             case TableKey table ->
                 journal.tables().stream().noneMatch(live -> live.key().equals(table))
-                        || tryRead(() -> verifyTable(table));
+                        || tryRead(() -> verifyTable(store, table));
             case EpochKey epoch -> tryRead(() -> verifyEpochRecord(epoch, journal.epoch()));
             // Its checkpoint decides which ranges remain damaged.
             case LogKey chunk when journal.isLiveLog(chunk) -> false;
@@ -76,7 +76,7 @@ final class DamageMonitor {
         };
     }
 
-    private void verifyTable(TableKey key) {
+    static void verifyTable(ContainerStore store, TableKey key) {
         byte[] bytes =
                 store.objects().readBytes(key.format(), ByteRange.all()).orElseThrow(() -> newMissingException(key));
         TableChunkDecoder.decodeRows(store.clusterId(), key, bytes);

@@ -6,7 +6,9 @@ import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.EpochPlacement;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.read.query.SegmentQueries;
@@ -159,12 +161,23 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
 
     private void awaitUnlessBlocked(CompletableFuture<Void> maintenance) {
         while (!context.getScheduler().awaitCompletion(maintenance, EpochContext.DAMAGE_POLL_INTERVAL)) {
-            Optional<CorruptObjectException> damage = publisher.findBlockingDamage();
-            if (damage.isPresent()) {
-                throw damage.get();
-            }
+            publisher.findBlockingDamage().ifPresent(this::throwIfStillDamaged);
         }
         Futures.getCompleted(maintenance);
+    }
+
+    /** A table is read again, since it may have been restored or replaced after {@code damage} was recorded. Blocks. */
+    private void throwIfStillDamaged(CorruptObjectException damage) {
+        if (!(ChunkKey.parse(damage.getKey()).orElse(null) instanceof TableKey key)) {
+            throw damage;
+        }
+        var _ = context.readLatest(versions::getCurrent, version -> {
+            if (version.journal().tables().stream()
+                    .anyMatch(table -> table.key().equals(key))) {
+                DamageMonitor.verifyTable(context.store(), key);
+            }
+            return key;
+        });
     }
 
     TailRegistry getTails() {

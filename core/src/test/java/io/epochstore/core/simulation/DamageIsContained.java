@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 final class DamageIsContained implements Invariant {
     private static final Pattern DAMAGE_MESSAGE = Pattern.compile("object (\\S+) is (corrupt|missing|unreadable): ");
     private static final Set<String> WRITER_REQUESTS = Set.of("open-writer", "append");
-    private static final Set<String> MAINTENANCE_REQUESTS = Set.of("audit", "checkpoint", "collect", "compact");
+    private static final Set<String> MAINTENANCE_REQUESTS = Set.of("audit", "checkpoint", "compact");
 
     static boolean reportsDamage(String message) {
         return DAMAGE_MESSAGE.matcher(message).lookingAt();
