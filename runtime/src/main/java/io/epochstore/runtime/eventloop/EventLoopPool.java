@@ -35,7 +35,6 @@ import java.util.stream.StreamSupport;
  * work on. Sockets use epoll where it is available, and NIO elsewhere. See journal/event-loops.md.
  */
 public final class EventLoopPool extends MultiThreadIoEventLoopGroup implements TickInput {
-    private static final boolean URING = Boolean.getBoolean("x.uring");
     private final LongSupplier nanoClock;
     private final List<MeteredEventLoop> loops;
     private final ConnectionBalancer balancer;
@@ -49,7 +48,7 @@ public final class EventLoopPool extends MultiThreadIoEventLoopGroup implements 
         super(
                 threadCount,
                 new DefaultThreadFactory(name, /* daemon= */ true),
-                URING ? (IoHandlerFactory) createUring("IoUringIoHandler") : Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
                 nanoClock);
         this.nanoClock = nanoClock;
         this.loops = StreamSupport.stream(spliterator(), false)
@@ -60,12 +59,12 @@ public final class EventLoopPool extends MultiThreadIoEventLoopGroup implements 
 
     /** Returns an unconnected socket of the type that a pool accepts. */
     public static SocketChannel createSocketChannel() {
-        return URING ? (SocketChannel) createUring("IoUringSocketChannel") : Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+        return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
     }
 
     /** Returns an unbound listening socket of the type that a pool accepts. */
     public static ServerSocketChannel createServerChannel() {
-        return URING ? (ServerSocketChannel) createUring("IoUringServerSocketChannel") : Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 
     /**
@@ -167,15 +166,5 @@ public final class EventLoopPool extends MultiThreadIoEventLoopGroup implements 
     @Override
     protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
         return new MeteredEventLoop(this, executor, handlerFactory, (LongSupplier) arguments[0]);
-    }
-
-    /** Needs Netty's io_uring jars in the library directory. */
-    private static Object createUring(String name) {
-        try {
-            Class<?> type = Class.forName("io.netty.channel.uring." + name);
-            return name.endsWith("Handler") ? type.getMethod("newFactory").invoke(null) : type.getConstructor().newInstance();
-        } catch (ReflectiveOperationException failure) {
-            throw new IllegalStateException(failure);
-        }
     }
 }
