@@ -24,10 +24,10 @@ public final class TrainCommand implements Callable<Integer> {
     private static final String WORKLOAD = """
             {
               "name": "training", "seed": 7, "storeProfile": "s3-standard",
-              "nodes": 2, "containers": 48, "segments": 1500, "writers": 3000,
+              "nodes": 2, "containers": 48, "segments": 4000, "writers": 16000, "clients": 4,
               "durationSeconds": 20, "rateMBps": 40,
-              "appendSizes": [{"bytes": 100, "weight": 50}, {"bytes": 4000, "weight": 48}, {"bytes": 100000, "weight": 2}],
-              "zipfExponent": 1.1, "tailReadFraction": 0.3, "segmentChurnPerSecond": 1,
+              "appendSizes": [{"bytes": 100, "weight": 140}, {"bytes": 4000, "weight": 58}, {"bytes": 100000, "weight": 2}],
+              "zipfExponent": 1.0, "tailReadFraction": 0.3, "segmentChurnPerSecond": 1,
               "historyChunksPerContainer": 1000, "historySpanSeconds": 3600, "retentionSeconds": 3600,
               "randomReadsPerSecond": 40, "historyReadFraction": 0.3, "timeLookupsPerSecond": 5,
               "faults": [{"atSeconds": 1, "type": "move", "count": 24, "durationSeconds": 16}]
