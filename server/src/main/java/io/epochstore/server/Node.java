@@ -53,7 +53,7 @@ public final class Node implements AutoCloseable {
         this.eventLoops = eventLoops;
         this.server = new RpcServer(
                 config.bindAddress(), config.security(), config.limits(), clusterId, eventLoops, allocator);
-        Environment environment = Boolean.getBoolean("x.fjp") ? SystemEnvironment.create(eventLoops) : SystemEnvironment.createWithCarrierPool(eventLoops);
+        Environment environment = SystemEnvironment.createWithCarrierPool(eventLoops);
         this.warmUp = WarmUp.startWarmUp(environment, buckets, allocator);
         this.self = config.createMember(server.resolvePort(), environment.random());
 

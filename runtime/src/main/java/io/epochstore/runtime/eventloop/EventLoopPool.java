@@ -97,9 +97,6 @@ public final class EventLoopPool extends MultiThreadIoEventLoopGroup implements 
      */
     @Override
     public ChannelFuture register(Channel channel) {
-        if (Boolean.getBoolean("x.first")) {
-            return loops.getFirst().registerConnection(channel);
-        }
         return Collections.min(loops, Comparator.comparingInt(MeteredEventLoop::getConnectionCount))
                 .registerConnection(channel);
     }

@@ -20,8 +20,9 @@ import java.util.function.LongSupplier;
 final class MeteredEventLoop extends SingleThreadIoEventLoop {
     private static final double BUSY_UTILIZATION = 0.6;
 
-    private static final long POLL_NANOS = Long.getLong("x.poll", 0) * 1000;
-    private long lastWakeUpNanos;
+    /** Above the delay of any adaptive commit tick. */
+    private static final Duration MIN_DELAY_WITH_SLACK = Duration.ofMillis(500);
+
     private final LongSupplier nanoClock;
     private final UtilizationMeter meter;
     private final AtomicInteger connectionCount = new AtomicInteger();
@@ -93,15 +94,8 @@ final class MeteredEventLoop extends SingleThreadIoEventLoop {
         }
         meter.startPeriod(nanoClock.getAsLong(), /* busy= */ false);
         context.activeIoNanos = 0;
-        if (POLL_NANOS > 0 && !tickReaders.isEmpty()) {
-            long pauseNanos = Math.min(lastWakeUpNanos + POLL_NANOS - System.nanoTime(), delayNanos(System.nanoTime()));
-            if (pauseNanos > 200_000) {
-                java.util.concurrent.locks.LockSupport.parkNanos(pauseNanos);
-            }
-        }
         int eventCount = ioHandler().run(context);
         meter.startPeriod(nanoClock.getAsLong() - context.activeIoNanos, /* busy= */ true);
-        lastWakeUpNanos = System.nanoTime() - context.activeIoNanos;
         return eventCount;
     }
 

@@ -21,7 +21,7 @@ final class TickReader extends ChannelInboundHandlerAdapter {
             new IntegerUnixChannelOption("SO_RCVLOWAT", SOL_SOCKET, 18);
 
     /** Input of this size is worth a wake-up. The kernel grows the receive buffer to hold it. */
-    private static final int WAKE_UP_BYTES = Integer.getInteger("x.lowat", 2 << 20);
+    private static final int WAKE_UP_BYTES = 2 << 20;
 
     private static final EpollIoEvent READABLE = () -> EpollIoOps.EPOLLIN;
 

@@ -20,7 +20,7 @@ public record CommitPolicy(
         int bytesPerCommit,
         int nodeCommitsPerSecond) {
     public static final CommitPolicy ADAPTIVE =
-            new CommitPolicy(Duration.ofMillis(Integer.getInteger("x.tick", 22)), Duration.ofMillis(Integer.getInteger("x.base", 140)), Duration.ofMillis(350), Integer.getInteger("x.bytes", 2_000_000), 200);
+            new CommitPolicy(Duration.ofMillis(20), Duration.ofMillis(130), Duration.ofMillis(320), 2_000_000, 200);
 
     /** The commit latency from which the base interval applies in full. Even small PUTs to S3 Standard take this long. */
     static final Duration SLOW_LOG_LATENCY = Duration.ofMillis(35);

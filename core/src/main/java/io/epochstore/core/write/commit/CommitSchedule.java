@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitSchedule {
     private static final int SMOOTHING_SAMPLES = 8;
-    private static final int COARSE_TICK_MULTIPLE = Integer.getInteger("x.coarse", 2);
+
+    /** With fewer, the rounding costs 4% more PUTs for the same latency (journal/commit-schedule.md). */
+    private static final int MIN_TICKS_PER_PERIOD = 3;
 
     private final CommitPolicy policy;
     private final Clock clock;
