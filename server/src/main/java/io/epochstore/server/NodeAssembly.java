@@ -81,8 +81,14 @@ public final class NodeAssembly {
         this.retentionPause =
                 new RetentionPauseReplicator(coordinator, storeMonitor.getStore(), cluster.clusterId(), environment);
         this.peerClient = new PeerClient(platform.peerChannels(), clusterId);
-        this.identity =
-                new IdentityGuard(self, cluster.clusterId(), platform.buckets(), coordinator, peerClient, environment);
+        this.identity = new IdentityGuard(
+                self,
+                cluster.clusterId(),
+                platform.buckets(),
+                storeMonitor.getBuckets(),
+                coordinator,
+                peerClient,
+                environment);
         identity.bindTo(registry);
         var routingTable = new RoutingTable();
         this.context = new HostContext(

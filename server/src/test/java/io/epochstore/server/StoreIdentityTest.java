@@ -103,6 +103,18 @@ class StoreIdentityTest {
     }
 
     @Test
+    void founderOnAnotherEndpointFindsTheLogInAnAddedBucket() {
+        cluster.getNode("node-0").drainAndClose();
+        cluster.addLogBucket();
+        cluster.startNode("node-0");
+        appendText("node-0", "B");
+        cluster.getNode("node-0").drainAndClose();
+        startNode("node-0", replicateBucket("proxy"), "unnamed");
+
+        assertThat(readText("node-0")).isEqualTo("AB");
+    }
+
+    @Test
     void copyFromSameEpochWaitsForAcceptance() {
         InMemoryObjectStore copy = copyBucket();
         appendText("node-0", "B");

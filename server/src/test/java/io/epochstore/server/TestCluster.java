@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstore.client.EpochstoreClient;
-import io.epochstore.core.bucket.BucketConnector;
+import io.epochstore.core.bucket.BucketEditor;
 import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
@@ -20,6 +21,7 @@ import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.GetClusterStatusResponse;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.Route;
+import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.listener.ListenerLimits;
 import io.epochstore.server.security.ListenerSecurity;
@@ -57,6 +59,7 @@ final class TestCluster implements AutoCloseable {
     static final int CONTAINER_COUNT = 6;
     private static final Duration TIMEOUT = Duration.ofSeconds(45);
 
+    private final ObjectStore logBucket = new InMemoryObjectStore();
     private final InMemoryObjectStore store = new InMemoryObjectStore(System::currentTimeMillis);
     private final ClusterRecord clusterRecord;
     private final Map<String, Node> nodes = new TreeMap<>();
@@ -163,9 +166,15 @@ final class TestCluster implements AutoCloseable {
                         config,
                         clusterRecord,
                         List.of(bucket),
-                        BucketConnector.NONE,
+                        _ -> logBucket,
                         new EventLoopPool("event-loop", eventLoopCount),
                         allocator));
+    }
+
+    /** Adds a log bucket, which the epochs of later nodes use. */
+    void addLogBucket() {
+        new BucketEditor(clusterRecord, List.of(getStore()), _ -> logBucket, SystemEnvironment.create())
+                .changeBuckets(BucketRecord.Role.LOG, List.of("log"), List.of());
     }
 
     void isolateFromStore(String nodeId) {

@@ -48,7 +48,7 @@ record ClusterStore(
             List<Integer> unusable = buckets.findUnusableBuckets(VERIFICATION_TIMEOUT);
             unusable.forEach(index -> LoggerFactory.getLogger(ClusterStore.class)
                     .warn("Continuing without bucket {}, whose objects are neither read nor listed", index));
-            return new ClusterStore(stores, buckets.getRetryingStore(), buckets, unusable, cluster, environment);
+            return new ClusterStore(stores, buckets.openRetryingStore(), buckets, unusable, cluster, environment);
         } catch (RuntimeException failure) {
             stores.close();
             throw failure;

@@ -21,9 +21,11 @@ import io.epochstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -86,7 +88,7 @@ public final class MonitoredBuckets implements BucketDirectory {
      * @throws IncompatibleStoreException if the format buckets are copies, and an added bucket is that of the original
      */
     public void loadRecord() {
-        installRecord(new BucketRecords(getRetryingStore(), cluster).readLatest());
+        installRecord(new BucketRecords(openRetryingStore(), cluster).readLatest());
     }
 
     /**
@@ -109,9 +111,13 @@ public final class MonitoredBuckets implements BucketDirectory {
         return store;
     }
 
-    /** Like {@link #getStore}, with the bounded retries that suit a command. */
-    public ObjectStore getRetryingStore() {
-        return addRetries(store);
+    /** Like {@link #getStore}, with bounded retries. Each bucket has its own queue, so a stalled one delays no other. */
+    public ObjectStore openRetryingStore() {
+        Map<Integer, ObjectStore> sessions = new ConcurrentHashMap<>();
+        return new BucketRouter(
+                this,
+                index -> sessions.computeIfAbsent(index, _ -> addRetries(getBucket(index))),
+                environment.scheduler());
     }
 
     @Override
@@ -269,11 +275,10 @@ public final class MonitoredBuckets implements BucketDirectory {
     }
 
     private void readLaterRecords() {
-        var records = new BucketRecords(store, cluster);
-        for (Optional<BucketRecord> next = records.readRecord(record.number() + 1);
-                next.isPresent();
-                next = records.readRecord(record.number() + 1)) {
-            installRecord(next.get());
+        BucketRecord known = record;
+        BucketRecord latest = new BucketRecords(store, cluster).readLatestFrom(known);
+        if (latest.number() > known.number()) {
+            installRecord(latest);
         }
     }
 

@@ -79,11 +79,13 @@ class BucketEditorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
-    void lostRecordDoesNotHideLaterOnes(int lostNumber) {
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void lostOrCorruptRecordIsReadFromItsCopy(int lostNumber) {
         runScenario(1, fixture -> {
             List.of("a", "b", "c", "d", "e")
                     .forEach(uri -> fixture.editor.changeBuckets(Role.CHUNK, List.of(uri), List.of()));
+            fixture.getObjects("format0").put(BucketRecords.KEY_PREFIX + lostNumber, new byte[1]);
+            assertThat(fixture.editor.readRecord().number()).isEqualTo(5);
             fixture.getObjects("format0").remove(BucketRecords.KEY_PREFIX + lostNumber);
 
             assertThat(fixture.editor.readRecord().number()).isEqualTo(5);

@@ -7,7 +7,6 @@ import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecord.State;
-import io.epochstore.core.format.layout.BucketRecords;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -272,7 +271,7 @@ public final class SimulatedBuckets {
         }
 
         private ObjectStore selectStore(String key) {
-            if (!key.startsWith(ClusterRecord.KEY) && !key.startsWith(BucketRecords.KEY_PREFIX)) {
+            if (!key.startsWith(ClusterRecord.KEY) && !key.startsWith("buckets/")) {
                 return delegate;
             }
             applyFault();

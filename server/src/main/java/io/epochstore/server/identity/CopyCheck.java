@@ -137,6 +137,7 @@ final class CopyCheck {
 
     /** Recovers each container against its evidence, and refuses the store for a failure of {@code refusedType}. */
     private void verifyContainers(ClusterView view, Class<? extends RuntimeException> refusedType) {
+        ObjectStore allBuckets = context.directory().openRetryingStore();
         var budget = new TakeoverBudget(RECOVERY_BUDGET_BYTES);
         List<Integer> containerIds = IntStream.range(0, view.assignment().getContainersCount())
                 .boxed()
@@ -149,7 +150,11 @@ final class CopyCheck {
                         return;
                     }
                     var containerStore = new ContainerStore(
-                            store, context.clusterId(), containerId, Rereader.withBackoff(context.environment()));
+                            allBuckets,
+                            context.directory(),
+                            context.clusterId(),
+                            containerId,
+                            Rereader.withBackoff(context.environment()));
                     TakeoverBudget.Account account = budget.openAccount(0);
                     try {
                         new Takeover(containerStore, context.environment(), account).recoverReadOnly(hint);

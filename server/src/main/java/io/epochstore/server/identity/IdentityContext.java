@@ -1,5 +1,6 @@
 package io.epochstore.server.identity;
 
+import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.Member;
@@ -14,10 +15,15 @@ import java.util.UUID;
 /**
  * What the identity checks of one node share.
  *
- * @param buckets in the cluster's order, with bounded retries
+ * @param buckets the format buckets in order, with bounded retries
  */
 record IdentityContext(
-        Member self, UUID clusterId, List<ObjectStore> buckets, Coordinator coordinator, Environment environment) {
+        Member self,
+        UUID clusterId,
+        List<ObjectStore> buckets,
+        MonitoredBuckets directory,
+        Coordinator coordinator,
+        Environment environment) {
     Scheduler getScheduler() {
         return environment.scheduler();
     }

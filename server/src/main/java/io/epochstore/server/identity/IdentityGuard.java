@@ -1,5 +1,6 @@
 package io.epochstore.server.identity;
 
+import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
@@ -51,11 +52,12 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
     /** The restore count at the last search for the latest ensemble record. One task at a time uses it. */
     private long searchedRestoreCount = -1;
 
-    /** Each of {@code buckets} makes a single attempt for a call. */
+    /** Each of the format {@code buckets} makes a single attempt for a call. */
     public IdentityGuard(
             Member self,
             UUID clusterId,
             List<ObjectStore> buckets,
+            MonitoredBuckets directory,
             Coordinator coordinator,
             JoinTransport transport,
             Environment environment) {
@@ -64,7 +66,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
         List<ObjectStore> retryingBuckets = buckets.stream()
                 .<ObjectStore>map(bucket -> StoreSession.openStandalone(bucket, scoped, RetryPolicy.BOUNDED))
                 .toList();
-        this.context = new IdentityContext(self, clusterId, retryingBuckets, coordinator, scoped);
+        this.context = new IdentityContext(self, clusterId, retryingBuckets, directory, coordinator, scoped);
         this.copyCheck = new CopyCheck(context);
         this.joinCheck = new JoinCheck(context, transport, copyCheck);
         this.arbiter = new EnsembleArbiter(context);

@@ -23,19 +23,22 @@ public final class BucketRecords {
     private final ClusterRecord cluster;
     private final NumberedRecords records;
 
+    /** Every container needs the last record, and its loss would let bucket indexes be reused. */
+    private final NumberedRecords copies;
+
     public BucketRecords(ObjectStore objects, ClusterRecord cluster) {
         this.cluster = cluster;
         this.records = new NumberedRecords(objects, cluster.clusterId(), ObjectKind.BUCKET_RECORD, KEY_PREFIX);
+        this.copies = new NumberedRecords(objects, cluster.clusterId(), ObjectKind.BUCKET_RECORD, "buckets/copy/V");
     }
 
-    /** Returns the last record. One lost record does not hide its successors, since its bucket indexes would be reused. */
     public BucketRecord readLatest() {
-        int number = records.findLatestNumber();
-        while (records.objects().exists(records.formatKey(number + 2))) {
-            number += 2;
-        }
-        Optional<BucketRecord> next = readRecord(number + 1);
-        return next.isPresent() ? next.get() : requireRecord(number);
+        return readLatestFrom(requireRecord(records.findLatestNumber()));
+    }
+
+    /** Returns the last record, which may be {@code known}. */
+    public BucketRecord readLatestFrom(BucketRecord known) {
+        return readRecord(known.number() + 1).map(this::readLatestFrom).orElse(known);
     }
 
     /** Like {@link #readRecord}, but throws {@link CorruptObjectException} if the record is absent. */
@@ -45,24 +48,24 @@ public final class BucketRecords {
                         records.formatKey(number), "bucket records are permanent"));
     }
 
-    /** Reads and verifies a record, or returns empty if it is absent. */
+    /** Reads and verifies a record or else its copy, or returns empty if both are absent. */
     public Optional<BucketRecord> readRecord(int number) {
-        int formatBucketCount = cluster.bucketNames().size();
         if (number == 0) {
-            return Optional.of(BucketRecord.createInitial(formatBucketCount));
+            return Optional.of(BucketRecord.createInitial(cluster.bucketNames().size()));
         }
-        return records.readBody(records.formatKey(number)).map(body -> {
-            List<AddedBucket> buckets = body.readList(BucketRecords::readBucket);
-            var _ = TaggedFields.readFrom(body);
-            return new BucketRecord(number, formatBucketCount, buckets);
-        });
+        try {
+            return readObject(records, number).or(() -> readObject(copies, number));
+        } catch (CorruptObjectException failure) {
+            return Optional.of(readObject(copies, number).orElseThrow(() -> failure));
+        }
     }
 
     /** Stores {@code proposal}, and returns false if another record has its number. */
     public boolean tryCreate(BucketRecord proposal) {
-        records.createIfAbsent(
-                proposal.number(), new BinaryWriter().writeList(proposal.addedBuckets(), BucketRecords::writeBucket));
-        return requireRecord(proposal.number()).equals(proposal);
+        createObject(records, proposal);
+        BucketRecord stored = requireRecord(proposal.number());
+        createObject(copies, stored);
+        return stored.equals(proposal);
     }
 
     /** Gives {@code bucket} the identity {@code id}, unless it has one. It takes the cluster record's key, so {@code format} refuses the bucket. */
@@ -91,6 +94,19 @@ public final class BucketRecords {
             var _ = TaggedFields.readFrom(envelope.body());
             return id;
         });
+    }
+
+    private Optional<BucketRecord> readObject(NumberedRecords source, int number) {
+        return source.readBody(source.formatKey(number)).map(body -> {
+            List<AddedBucket> buckets = body.readList(BucketRecords::readBucket);
+            var _ = TaggedFields.readFrom(body);
+            return new BucketRecord(number, cluster.bucketNames().size(), buckets);
+        });
+    }
+
+    private static void createObject(NumberedRecords target, BucketRecord content) {
+        target.createIfAbsent(
+                content.number(), new BinaryWriter().writeList(content.addedBuckets(), BucketRecords::writeBucket));
     }
 
     private static void writeBucket(AddedBucket bucket, BinaryWriter writer) {

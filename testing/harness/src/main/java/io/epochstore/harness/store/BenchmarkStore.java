@@ -101,7 +101,7 @@ public final class BenchmarkStore implements AutoCloseable {
     }
 
     private ObjectStore getObjects() {
-        return buckets.get().getRetryingStore();
+        return buckets.get().openRetryingStore();
     }
 
     private MonitoredBuckets loadBuckets() {
