@@ -116,3 +116,16 @@ over 300 ms gets a sixteenth of the read-ahead.
 `catchUpMBpsPerReader` rose from 6.9 to 9.4 in `history.json` after a change of the harness, not of the read path. It had requested
 each segment's state between the lookup and the read, and had applied the rate limit to each part separately. The rest is
 two store round trips for 1.1 MB.
+
+## A handoff without seals
+
+The old owner now creates the next record, and the target [confirms it](second-claimant.md). Each row is one run on a shared machine, at a load average of 30 to 65 on 32 cores.
+
+| Run | Steady p99, ms | Planned stall p50, p99 |
+|---|---|---|
+| `takeover-storm` | 265 | 319, 457 |
+| `rolling-restart`, with short commit periods at the start of an epoch | 271 | 332, 530 |
+| The same code; a storm of 30 moves on two nodes, with `commit-interval=44ms` | 161 | 233, 291 |
+
+In the first run, the last commit and the claim took 96 ms at the median and 184 at p99, and the confirmation 36 and 77. A stall is the slowest append in 5 s, so
+it cannot be much below the steady p99, which the commit interval of 140 ms decides. The short first periods were not measured alone.
