@@ -260,7 +260,7 @@ final class EpochRecovery {
                 keys,
                 key -> headerLoader
                         .getQuorum()
-                        .readCommittedSlot(state.listLogCopies(key))
+                        .readCommittedSlot(state.listLogCopies(key), inheritedSlots.containsKey(key))
                         .slot());
         for (int index = 0; index < keys.size(); index++) {
             inheritedSlots.put(keys.get(index), reads.get(index));

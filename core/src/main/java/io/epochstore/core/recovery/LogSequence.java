@@ -45,7 +45,7 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
             return recordCopies(
                     offset,
                     offset < committedOffset
-                            ? loader.getQuorum().readCommittedSlot(copies)
+                            ? loader.getQuorum().readCommittedSlot(copies, observedCopies.containsKey(offset))
                             : loader.getQuorum().readSlot(copies));
         });
     }

@@ -16,6 +16,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.simulator.StoreFault;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -122,6 +123,27 @@ class EpochTransitionTest {
             cluster.getObjects().remove("c3/E1/log/O2.b2");
             failLogBucket(cluster, 3);
             assertThat(cluster.readAll(cluster.openContainer("third"), writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void takeoverRepeatsARefusedCopyWhileAnotherLogBucketIsLost() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.append(owner, writer.newAppend(1, "one"));
+            owner.close();
+            failLogBucket(cluster, 3);
+            long refusalEndMillis = cluster.simulation.getTimeMillis() + 1000;
+            cluster.store.setFaultInjector(request -> {
+                if (request.key().endsWith(".b2") && cluster.simulation.getTimeMillis() < refusalEndMillis) {
+                    return TestCluster.REJECTION;
+                }
+                return request.key().endsWith(".b3") ? TRANSIENT_FAILURE : new StoreFault.None();
+            });
+
+            assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
         });
     }
 

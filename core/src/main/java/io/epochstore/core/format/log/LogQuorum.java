@@ -69,10 +69,15 @@ public record LogQuorum(
                 copies, (bucket, copy) -> SlotWriter.sealSlot(bucket, copy, seal, () -> readCopy(bucket, copy)));
     }
 
-    /** Reads a slot that is known to be part of the log, usually with one GET. It is not written if it was collected or lost. */
-    public Observation readCommittedSlot(List<LogKey> copies) {
+    /**
+     * Reads a slot that is known to be part of the log, usually with one GET. It is not written if it was collected or lost.
+     *
+     * @param awaitsLastCopy whether to wait for a slow bucket if all others lack the slot, which usually means that it was collected
+     */
+    public Observation readCommittedSlot(List<LogKey> copies, boolean awaitsLastCopy) {
         try (var requests = prepareRequests(copies, this::readCopy, _ -> {})) {
-            if (findContent(requests, Slot.Written.class::isInstance).isEmpty()) {
+            if (findContent(requests, Slot.Written.class::isInstance, awaitsLastCopy)
+                    .isEmpty()) {
                 throwUnlessAbsent(requests);
             }
             return combineAnswers(requests.getAnswers(), copies.size());
@@ -90,7 +95,7 @@ public record LogQuorum(
                 prepareRequests(copies, (bucket, copy) -> readCopy(bucket, copy) instanceof Slot.Written, _ -> {})) {
             Predicate<Boolean> hasMajority =
                     written -> Collections.frequency(requests.getAnswers().values(), written) >= majority;
-            requests.runUntil(() -> requests.getAnswers().size() >= majority);
+            awaitMajority(requests, majority);
             if (!hasMajority.test(true) && !hasMajority.test(false)) {
                 requests.awaitOutcome(LAST_COPY_TIMEOUT);
             }
@@ -160,19 +165,23 @@ public record LogQuorum(
 
     private Observation askMajority(
             List<LogKey> copies, BiFunction<ContainerStore, LogKey, Slot<StoredLogHeader>> operation) {
-        int majority = computeMajority(copies.size());
         try (var requests = prepareRequests(copies, operation, _ -> {})) {
-            requests.runUntil(() -> requests.getAnswers().size() >= majority
-                    || requests.getFailures().size() >= majority
-                    || hasCorruptCopy(requests));
-            // A corrupt response is worth repeating, in case the remaining bucket is down.
-            for (int count = 0; count < majority && requests.getAnswers().size() < majority; count++) {
-                requests.awaitOutcome(LAST_COPY_TIMEOUT);
-            }
-            if (requests.getAnswers().size() < majority) {
+            awaitMajority(requests, computeMajority(copies.size()));
+            return combineAnswers(requests.getAnswers(), copies.size());
+        }
+    }
+
+    /** Throws the failure of a copy if no majority answers without it in time, so that the caller repeats it. */
+    private void awaitMajority(CopyRequests<?> requests, int majority) {
+        requests.runUntil(() -> requests.getAnswers().size() >= majority
+                || !requests.getFailures().isEmpty());
+        for (long remainingWaits = 2 * LAST_COPY_TIMEOUT.dividedBy(HEDGE_DELAY);
+                requests.getAnswers().size() < majority;
+                remainingWaits--) {
+            if (remainingWaits == 0 || requests.getFailures().size() >= majority || isOnlyUnreachableLeft(requests)) {
                 throw requests.getFailures().getFirst();
             }
-            return combineAnswers(requests.getAnswers(), copies.size());
+            requests.awaitOutcome(HEDGE_DELAY);
         }
     }
 
@@ -197,7 +206,7 @@ public record LogQuorum(
             Runnable onBlocked) {
         while (true) {
             try (var requests = prepareRequests(copies, read, result -> result.ifPresent(release))) {
-                Optional<LogKey> found = findContent(requests, Optional::isPresent);
+                Optional<LogKey> found = findContent(requests, Optional::isPresent, /* awaitsLastCopy= */ true);
                 if (found.isPresent() || requests.getRunningCopies().isEmpty()) {
                     return takeContent(requests, found);
                 }
@@ -222,14 +231,17 @@ public record LogQuorum(
     }
 
     /** Asks one copy after another, and returns the first with content. A 404 or a seal says nothing about the others. */
-    private <T> Optional<LogKey> findContent(CopyRequests<T> requests, Predicate<T> isContent) {
+    private <T> Optional<LogKey> findContent(CopyRequests<T> requests, Predicate<T> isContent, boolean awaitsLastCopy) {
         Set<LogKey> found =
                 Maps.filterValues(requests.getAnswers(), isContent::test).keySet();
         while (found.isEmpty() && requests.hasUnstartedCopy()) {
             requests.startNextCopy();
             requests.awaitOutcome(HEDGE_DELAY);
         }
-        while (found.isEmpty() && !requests.getRunningCopies().isEmpty() && !isOnlyUnreachableLeft(requests)) {
+        while (found.isEmpty()
+                && requests.getRunningCopies().size()
+                        > (awaitsLastCopy || !requests.getFailures().isEmpty() ? 0 : 1)
+                && !isOnlyUnreachableLeft(requests)) {
             requests.awaitOutcome(HEDGE_DELAY);
         }
 

@@ -101,7 +101,8 @@ final class SurvivingSlots<T> {
                 context,
                 new SlotAccess<>(
                         copies::apply,
-                        offset -> toObserved(quorum.readCommittedSlot(copies.apply(offset))),
+                        offset ->
+                                toObserved(quorum.readCommittedSlot(copies.apply(offset), /* awaitsLastCopy= */ true)),
                         (offset, seal) -> toObserved(quorum.sealSlot(copies.apply(offset), seal))));
     }
 
