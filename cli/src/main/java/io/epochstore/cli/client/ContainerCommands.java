@@ -74,7 +74,7 @@ public final class ContainerCommands {
                 .thenApply(status -> status.topology().getRoutesList().stream()
                         .flatMap(route -> status.findContainerReport(route).stream())
                         .filter(report -> report.getAuditRequestCount() > 0)
-                        .map(report -> "container %s: %s of about %s keys listed"
+                        .map(report -> "container %s: %s keys listed (estimated total: %s)"
                                 .formatted(
                                         report.getContainerId(),
                                         report.getAuditRequestKeyCount(),
