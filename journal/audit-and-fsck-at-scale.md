@@ -30,7 +30,7 @@ went from 239 to 968 objects a second in simulation, or 5.1 days for 6.8 billion
 
 On real processes (four shared cores of an overloaded machine, with the emulator on the same ones), 16 containers reached only about 3,000 footers a
 second. `fsck` used 0.2 ms of CPU for each, and the emulator 0.45 ms. The simulated rate therefore needs about three free cores, and is not confirmed. That run
-read 16 KiB for each footer; a segment chunk's now takes 512 bytes.
+read 16 KiB for each footer; a segment chunk's now takes 512 bytes. A later run of 30 s, start-up included, checked only 34,000 on the same busy machine.
 
 Resuming by container was not enough, because the hottest takes a day. A checkpoint holds the findings together with the position, so a resumed
 report equals an uninterrupted one. The command also stopped keeping all segments for its report, which would have been 29 million.
