@@ -8,7 +8,7 @@ public enum RequestClass {
     APPEND(8, 64),
     /** Checkpoints and deletions that have fallen behind. To catch up, they need a larger share than the log. */
     PROMOTED(10, 4),
-    TAKEOVER(6, 16),
+    TAKEOVER(6, 48),
     CHECKPOINT(1.5, 2),
     /** Queries and small reads. */
     QUERY(1.5, 2),

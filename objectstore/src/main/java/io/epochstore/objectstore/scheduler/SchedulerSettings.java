@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record SchedulerSettings(
         int maxConnections, @Nullable Duration hedgeDelay) {
     /** Leaves a node below 512 connections with its health probes. */
-    public static final SchedulerSettings DEFAULT = new SchedulerSettings(448, null);
+    public static final SchedulerSettings DEFAULT = new SchedulerSettings(472, null);
 
     public SchedulerSettings {
         checkArgument(maxConnections > 0, "maxConnections %s is not positive", maxConnections);

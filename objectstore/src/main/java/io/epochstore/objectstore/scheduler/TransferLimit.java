@@ -23,14 +23,14 @@ final class TransferLimit {
     private static final long MAX_WINDOW_NANOS = 1_000_000_000;
 
     /** Decreases by this factor in all have had an effect if at most the following fraction of the latency remains. */
-    private static final double TEST_FACTOR = 0.2;
+    private static final double TEST_FACTOR = 0.3;
 
     private static final double CURED_LATENCY_FRACTION = 0.6;
 
     /** A decrease aims at this fraction of the tolerated latency. */
     private static final double TARGET_FRACTION = 0.7;
 
-    private static final double MIN_DECREASE_FACTOR = 0.25;
+    private static final double MIN_DECREASE_FACTOR = 0.33;
     private static final double MAX_GROWTH = 0.3;
 
     private long limitBytes = MAX_BYTES;
@@ -39,7 +39,7 @@ final class TransferLimit {
 
     private long changeNanos;
 
-    // The current series of decreases.
+    // The current series of decreases, which lasts until growth has undone them.
     private double cumulativeFactor = 1;
     private long initialLimitBytes;
     private long peakLatencyNanos;
@@ -99,8 +99,10 @@ final class TransferLimit {
         if (minLatencyNanos <= maxLatencyNanos) {
             baselineNanos = Math.min(baselineNanos, (baselineNanos + minLatencyNanos) / 2);
             double headroom = 1 - (double) minLatencyNanos / maxLatencyNanos;
-            limitBytes = Math.min(MAX_BYTES, (long) (limitBytes * (1 + MAX_GROWTH * headroom * headroom)));
-            cumulativeFactor = 1;
+            double factor = 1 + MAX_GROWTH * headroom * headroom;
+            limitBytes = Math.min(MAX_BYTES, (long) (limitBytes * factor));
+            // A latency that varies around the threshold must not end the series, or its decreases would never be tested.
+            cumulativeFactor = Math.min(1, cumulativeFactor * factor);
             return;
         }
         if (cumulativeFactor == 1) {

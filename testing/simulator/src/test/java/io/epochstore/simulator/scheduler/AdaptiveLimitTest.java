@@ -1,5 +1,6 @@
 package io.epochstore.simulator.scheduler;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.epochstore.simulator.scheduler.ModelCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,12 +102,13 @@ class AdaptiveLimitTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {0.3, 1})
-    void slowStoreDoesNotLimitReaders(double slowFraction) {
+    @CsvSource({"0.3, 10", "1, 4", "1, 10"})
+    void slowStoreDoesNotLimitReaders(double slowFraction, double slowMultiple) {
         runScenario(SEED, cluster -> {
             cluster.startReaders(2, 4_000_000);
             long healthyReads = cluster.measureSeconds(3).reads();
             cluster.bucket.slowFraction = slowFraction;
+            cluster.bucket.slowMultiple = slowMultiple;
             cluster.measureSeconds(15);
 
             double expectedReads = healthyReads / (1 + slowFraction * (cluster.bucket.slowMultiple - 1));
