@@ -41,7 +41,7 @@ The first two rows cover 30 s from 10 s after the fault's start, and the others 
 - With 2 and 3, the nodes' shares drifted apart, to between 20 and 90 requests a second, and the slowest node set the p99. An additive increase was too weak
   to prevent that. Growth that follows the wait of appends equalizes what matters.
 - Step 6 was no part of the controller. Only appends could borrow, so each turn of another class first repaid the debt, and the log PUTs left in bursts.
-- From 4 on, changing any one constant by a factor of 1.3 to 2 moved the first column by less than 7%.
+- With 4, changing any one constant by a factor of about 2 moved the first column by at most 7%.
 - The simulated purge at a limit of 1,000 keys a second gets 886 to 919, with 1 to 4 slow appends in 500.
 
 Known weaknesses: the onset of heavy random throttling costs a dip of a few seconds, which is why the last column is worse than in the first row. At 120 writes a second, the p99
@@ -51,7 +51,15 @@ is about 900 ms. A burst that meets a limit before any traffic has been accepted
 
 With readers on a link of 200 MB/s, appends had a p99 of 1,350 ms. `TransferLimit` brought it to about 310 within 10 s, at the same read rate.
 Judging one halving was not enough: again the other nodes hid its effect, and the queue became the baseline. A store that is ten times as slow for all or half of the
-requests keeps its readers' concurrency. Checkpoints were exempt at first, until a run on separate machines showed that they are what fills an uplink.
+requests keeps its readers' concurrency.
+
+Having tested only that factor hid a collapse. At four times, the latency varied around the threshold, each good window ended the series of decreases, and readers
+fell to 6% of their rate. A series now lasts until growth has undone it, which gives 86 to 99% (65 to 88% at 3.5 times). Ending it at a clear cure instead, or raising the
+baseline only by half, brought the link's p99 back to 500 to 1,300 ms.
+
+Checkpoints were exempt at first, until a run on separate machines showed that they are what fills an uplink. With the collapse, that made a node whose store was five times
+as slow stall its appends: the worst second's p99 was 3,211 ms, against 1,188 with the exemption and 1,253 on e1a485d (shared machine, one run each).
+With the fix and no exemption, it was 1,139.
 
 ## Hedges
 
@@ -65,3 +73,25 @@ Counting a container's connections over all classes was wrong: its stalled reade
 
 The HTTP pool kept connections by event loop, and replaced another loop's idle connection by a new one. A busy node then reached over 700 descriptors, because closing is
 asynchronous. Now it replaces one at a time, and borrows the others.
+
+## On real processes
+
+These runs preceded the fix of the transfer limit, and had 448 connections. All had 0 violations. Some shared an otherwise idle 32-core machine, on separate cores.
+
+| Run | Result |
+|---|---|
+| `store-throttled`, seeds 1 and 2 | p99 371 and 371 ms; maximum 787 and 915; normal 2 and 5 s after the fault |
+| `store-brownout`, seeds 1 and 2 | p99 418 and 412; maximum **1,588** and 878; 424 connections. The cause of the first maximum is unknown |
+| Three of four nodes killed, 256 containers | 592 and 591 descriptors, from about 175; stalls of **3,848 and 3,452** ms |
+| Four nodes on four cores, killed and restarted | 256 idle containers serve after 20 s, and 2,560 after 56 s, with under 600 descriptors |
+| A limit of 500 requests of any kind, with readers | p99 900 in the second after its start, then 240 to 380 |
+| `replay`; `purge` | 712 MB/s; 31,047 chunks a second |
+| Two segments of a million chunks each | Collected in about 66 s, against 388 s before. The harness marked the run invalid |
+
+The 192 takeovers make about 27,000 GETs, which take 2 s on 400 connections. Takeovers then got 48 instead of 16 times the free connections, and the limit rose
+to 472. That should give them 28% more, but was not measured. Fewer probes would be the real cure.
+
+On a shared machine:
+
+- With the store behind an 80 MB/s link and one replay, the p99 reached 1,950 ms, and was 310 to 470 from the fourth second on, with the link full.
+- With one node at 44 writes a second for six minutes, garbage grew until it was promoted, and then stayed near 4,800 chunks. The p99 rose from about 250 to 430 ms then.

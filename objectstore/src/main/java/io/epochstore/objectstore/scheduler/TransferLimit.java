@@ -101,7 +101,8 @@ final class TransferLimit {
             double headroom = 1 - (double) minLatencyNanos / maxLatencyNanos;
             double factor = 1 + MAX_GROWTH * headroom * headroom;
             limitBytes = Math.min(MAX_BYTES, (long) (limitBytes * factor));
-            // A latency that varies around the threshold must not end the series, or its decreases would never be tested.
+            // A latency that varies around the threshold must not end the series, or its decreases would never be
+            // tested.
             cumulativeFactor = Math.min(1, cumulativeFactor * factor);
             return;
         }

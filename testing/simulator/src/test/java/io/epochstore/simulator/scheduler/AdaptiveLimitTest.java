@@ -1,12 +1,12 @@
 package io.epochstore.simulator.scheduler;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.epochstore.simulator.scheduler.ModelCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.simulator.scheduler.ModelCluster.Measurement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Four schedulers share a degraded bucket. Without a fault, they make 320 commits and 320 deletions a second. */
