@@ -81,5 +81,5 @@ The second row estimates the cost to a long-running node at 2 to 6%. A pair with
 
 The parallel collector stays. The serial one gained 2% on the quarter of `small-appends`, but raised `ackP999Ms` from 368 to 423.
 
-`AlwaysPreTouch` moves the heap's page faults to start-up, for virtual machines on which they cost seconds per GB. It makes about
+`AlwaysPreTouch`, [since deleted](cpu-account.md#jvm-options), moves the heap's page faults to start-up, for virtual machines on which they cost seconds per GB. It makes about
 300 MB resident that a lightly loaded node would not use. Its own gain was not measured.
