@@ -4,6 +4,16 @@ The target for fleet-slice is 1.75 times the MB per CPU-second of 29861ca. **It 
 quarter slices ([node-cpu.md](node-cpu.md)) on a shared machine, 29861ca stored 125 and the new code 136, with a p99 of 242 and 245 ms
 and 2,365 and 2,399 PUTs a GB. The gain is larger with many clients ([commit-schedule.md](commit-schedule.md)).
 
+Four more quarter workloads ran at the same time on that machine, once and without a profiler. All were valid, with 0 violations.
+The targets are scaled by 162 / 200.
+
+| Run | Per CPU-second | Target | `ackP99Ms` | PUTs per GB |
+|---|---|---|---|---|
+| fleet-slice, 29861ca | 162 MB | | 243 | 2,368 |
+| fleet-slice | 173 MB | 284 | 243 | 2,404 |
+| many-clients | 127 MB | 211 | 243 | 2,389 |
+| small-appends | 143,700 appends | 162,000 | 414 | 19,734 ($100 a TB) |
+
 ## Method
 
 async-profiler sampled `cpu-clock` every millisecond, with kernel stacks, from the start of the load to the end of settling. Nodes had AOT
@@ -47,6 +57,7 @@ at different times, and have no moves. The last two are the steady load on separ
 - **Cold code.** The rest is flat: no Java method has 1%. A `TreeMap` removal takes 7 µs once in each commit. Only fewer, larger batches
   reduce that, and they cost latency that the p99 target does not leave.
 - **New work** took back part of the gain: the store scheduler, bucket health, hedges (690 GETs a GB instead of 430), and separate sockets for replies and tails.
+  The loops' samples in user space fell by a third, but those in the kernel did not fall.
 
 ## Smaller steps
 
