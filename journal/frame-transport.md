@@ -45,11 +45,11 @@ compilation. Shared machine, consecutive runs.
 
 | Variant | The fleet's sizes, 100 MB/s, 1 MiB messages | 64 KiB appends, 250 MB/s, 384 KiB messages |
 |---|---|---|
-| gRPC | 3.56, 3.64 | 3.15, 2.70 |
+| gRPC | 3.56, 3.64 | 3.15, 2.70, 2.62, 3.06 |
 | Frames | 3.14, 3.41 | 2.27 |
 | Frames, and Netty wraps 128 KiB and writes 512 KiB at a time | 3.04, 3.22 | 1.83 |
 | Frames, encrypted outside `SslHandler` into one buffer (`8271886a`) | 3.74, 3.30 | 1.90 |
-| The larger wraps, and encoding on the socket's thread (chosen) | | 1.75; 1.78 with BoringSSL |
+| The larger wraps, and encoding on the socket's thread (chosen) | | 1.75, 1.89, 1.76; 1.78 with BoringSSL |
 
 **The wrong guess** was that Netty's work for each TLS record dominated. The cost is spread: 0.35 in the kernel, 0.45 in three copies,
 0.17 in CRC32C, 0.15 in AES, and the rest in wake-ups and work for each append.

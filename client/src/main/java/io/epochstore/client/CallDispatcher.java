@@ -3,7 +3,6 @@ package io.epochstore.client;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.epochstore.client.frame.FrameClientCall;
 import io.epochstore.client.frame.MessageCodec;
 import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.Routing;

@@ -127,7 +127,7 @@ public record MessageCodec<Q, R>(
         }
     }
 
-    /** A body that {@link FrameClientCall} has assembled owns its array. Any other is a slice of a socket's buffer. */
+    /** A body that the call has assembled owns its array. Any other is a slice of a socket's buffer. */
     private static ByteString toByteString(ByteBuf body) {
         return body instanceof UnpooledHeapByteBuf
                 ? UnsafeByteOperations.unsafeWrap(body.array(), body.readerIndex(), body.readableBytes())

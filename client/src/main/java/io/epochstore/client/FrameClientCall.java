@@ -1,8 +1,9 @@
-package io.epochstore.client.frame;
+package io.epochstore.client;
 
 import com.google.common.math.IntMath;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.epochstore.client.NodeTransport;
+import io.epochstore.client.frame.MessageCodec;
+import io.epochstore.client.frame.NodeSocket;
 import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.frame.FrameDecoder;
@@ -31,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Responses are delivered regardless of {@link #request}, since the requests of both methods bound their responses.
  */
-public final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
+final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
     /** A call is ready while fewer bytes await transmission. */
-    public static final int SEND_BUFFER_BYTES = 4 << 20;
+    static final int SEND_BUFFER_BYTES = 4 << 20;
 
     /** Also the timeout of the handshakes, and of the answer to a keepalive. */
     private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(15);
@@ -59,7 +60,7 @@ public final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
         CLOSED
     }
 
-    public FrameClientCall(
+    FrameClientCall(
             MessageCodec<Q, R> codec,
             NodeSocket socket,
             NodeTransport transport,
@@ -118,12 +119,12 @@ public final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
     }
 
     /** Returns false once the call has ended or continues on gRPC. */
-    public boolean hasSocket() {
+    boolean hasSocket() {
         return state != State.CLOSED;
     }
 
     /** Ends the call with {@code status}, if it still has its socket. */
-    public void closeCall(Status status) {
+    void closeCall(Status status) {
         if (hasSocket()) {
             closeSocket();
             listener.onClose(status, new Metadata());
@@ -134,7 +135,7 @@ public final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
      * Returns a call that succeeds, without a response, when this connection next receives anything. It replaces any pending
      * ping.
      */
-    public <P, S> ClientCall<P, S> createPing() {
+    <P, S> ClientCall<P, S> createPing() {
         return new ClientCall<>() {
             @Override
             public void start(Listener<S> pingListener, Metadata pingHeaders) {
