@@ -14,7 +14,7 @@ Only the chosen options were built.
 - **A contender's seals state nothing about earlier slots if there are three copies.** Two contenders may find different ends, and the one
   with the lower end would otherwise report a loss.
 - **The third PUT is cancelled 250 to 500 ms after the commit.** Retries against a dead bucket would otherwise hold every chunk until the epoch ends.
-- **A damaged extent keeps one copy.** If that copy is lost while the others return wrong bytes for longer than the rereads, intact copies are deleted.
+- **A damaged extent keeps every copy.** When it is released, one copy is marked, and the audit finds the others.
 
 ## What the simulation found
 
@@ -22,6 +22,8 @@ Only the chosen options were built.
 |---|---|
 | A contender copied a corrupted response to the chunk bucket, because a read of a whole chunk verifies only its payloads | It verifies the envelope too |
 | A contender waited for a dead bucket that held the only copy that it had seen | It forgets that copy, and the other two buckets decide the slot |
+| A damaged extent kept one copy, whose bucket was then lost | It keeps and reads all |
+| With one bucket down, one corrupt response left a recovery waiting for that bucket | It repeats the request |
 | A checkpoint could not pass the second range of one epoch | `AdvanceLog` passes any number |
 | A read reported a missing chunk while its known copy was only unreachable | It waits, unless the chunk was checkpointed or the epoch superseded |
 

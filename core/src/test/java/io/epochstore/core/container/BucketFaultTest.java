@@ -93,7 +93,7 @@ class BucketFaultTest {
     }
 
     @Test
-    void damagedExtentKeepsOnlyItsOwnCopyOfALogChunk() {
+    void damagedExtentKeepsAllCopiesOfALogChunk() {
         runScenario(cluster -> {
             cluster.useBuckets(1, 3);
             Container first = cluster.openContainer("first");
@@ -110,7 +110,7 @@ class BucketFaultTest {
             cluster.getObjects().putAll(copies);
             cluster.await(second.auditNow(Format.FIRST_EPOCH, /* token= */ 1));
 
-            assertThat(cluster.findKeys("/E1/log/O2")).hasSize(1);
+            assertThat(cluster.findKeys("/E1/log/O2")).hasSize(3);
         });
     }
 }

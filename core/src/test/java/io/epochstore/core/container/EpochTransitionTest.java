@@ -148,7 +148,7 @@ class EpochTransitionTest {
     }
 
     @Test
-    void damagedExtentKeepsOneCopyOfItsLogChunk() {
+    void damagedExtentKeepsEveryCopyOfItsLogChunk() {
         runScenario(cluster -> {
             cluster.useBuckets(1, 3);
             Container owner = cluster.openContainer("owner");
@@ -165,8 +165,12 @@ class EpochTransitionTest {
             cluster.await(next.checkpointNow());
             copies.forEach(bytes -> bytes[bytes.length - 1]--);
 
+            cluster.await(next.collectNow());
             assertThat(cluster.runFsck().problems()).isEmpty();
-            assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+            for (int bucket = 1; bucket <= 3; bucket++) {
+                failLogBucket(cluster, bucket);
+                assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+            }
         });
     }
 

@@ -236,12 +236,13 @@ public sealed class MetadataView permits MetadataBatch {
                         .isPresent();
     }
 
-    /** Returns whether a damaged extent keeps the checkpointed log chunk {@code key}. It keeps only one copy. */
+    /** Returns whether a damaged extent keeps the checkpointed log chunk {@code key}. It keeps every copy. */
     public boolean isReferenced(LogKey key) {
         return rows.scan(
                         Table.DAMAGED_EXTENTS.encodeKey(key.epoch(), key.offset()),
                         Table.DAMAGED_EXTENTS.getEnd(key.epoch(), key.offset()))
-                .anyMatch(row -> codec.decodeDamagedExtent(row).chunk().equals(key));
+                .findFirst()
+                .isPresent();
     }
 
     /** Scans the extents that reference a log chunk, in log order. */

@@ -9,22 +9,26 @@ import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.UnreadableRangeException;
 import io.epochstore.core.format.log.LogHeader;
-import io.epochstore.core.format.log.LogReader;
+import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Reads verified bytes of any kind of extent, in one attempt. Thread-safe. */
 public final class ExtentReader {
     private final ChunkReader chunkReader;
-    private final LogReader logReader;
+    private final LogQuorum log;
 
     public ExtentReader(ContainerStore store, Scheduler scheduler) {
         chunkReader = new ChunkReader(store, scheduler);
-        logReader = new LogReader(store);
+        log = new LogQuorum(store, scheduler);
     }
 
     /**
@@ -56,13 +60,33 @@ public final class ExtentReader {
     /** The positions and checksums of the appends are only in the chunk's header. */
     private ByteBuf readLog(LogKey key, long segmentId, long offset, int length) {
         Optional<ByteBuf> bytes = Optional.empty();
-        if (logReader.readSlot(key) instanceof Slot.Written<StoredLogHeader> written) {
+        List<LogKey> copies = listCopies(key);
+        Supplier<CorruptObjectException> missing = () -> CorruptObjectException.forMissingObject(
+                copies.stream()
+                        .filter(copy -> log.store().buckets().isReachable(copy.bucket()))
+                        .findFirst()
+                        .orElse(key),
+                "an extent references it");
+        if (log.readCommittedSlot(copies, /* awaitsLastCopy= */ true).slot()
+                instanceof Slot.Written<StoredLogHeader> written) {
             LogHeader header = written.content().header();
             SegmentOperations section = header.findSegment(segmentId)
                     .filter(found -> found.startOffset() <= offset && offset + length <= found.getEndOffset())
                     .orElseThrow(() -> new CorruptObjectException(key, "its header lacks the appends of an extent"));
-            bytes = logReader.readPayload(header, section, offset, length);
+            bytes = log.readPayload(section, copies, offset, length, () -> {
+                throw missing.get();
+            });
         }
-        return bytes.orElseThrow(() -> CorruptObjectException.forMissingObject(key, "an extent references it"));
+        return bytes.orElseThrow(missing);
+    }
+
+    /** Returns {@code key}, and then its other copies. Only an inherited chunk can be damaged, so the next record lists them. */
+    private List<LogKey> listCopies(LogKey key) {
+        if (log.store().buckets().getRecord().addedBuckets().isEmpty()) {
+            return List.of(key);
+        }
+        Stream<LogKey> recorded = EpochRecord.read(log.store(), key.epoch() + 1).stream()
+                .flatMap(successor -> successor.snapshot().listLogCopies(key).stream());
+        return Stream.concat(Stream.of(key), recorded).distinct().toList();
     }
 }

@@ -51,7 +51,7 @@ final class Publication implements Transaction {
         checkpoints.stream()
                 .flatMap(checkpoint -> checkpoint.extents().stream())
                 .filter(ExtentRow::isInLog)
-                .map(ExtentRow::chunk)
+                .flatMap(extent -> base.journal().listLogCopies((LogKey) extent.chunk()).stream())
                 .distinct()
                 .forEach(key -> removeGarbage(key, 1));
     }
