@@ -81,12 +81,13 @@ final class EpochRecovery {
      */
     Optional<RecoveredState> tryReadCommitted(TakeoverHint hint) {
         scanLog(scanJournal(hint), hint);
+        long firstUnwritten = log.findFirstUnwritten();
         // Without seals, a slot is part of the log only if no contender can end the log below it.
         long endOffset = logSequence
                 .findFirstUnstored(logSequence.selectMinoritySlots(
-                        log.getReadContents().headMap(log.findFirstUnwritten()).values(), log.getCommittedOffset()))
+                        log.getReadContents().headMap(firstUnwritten).values(), log.getCommittedOffset()))
                 .map(LogKey::offset)
-                .orElse(Long.MAX_VALUE);
+                .orElse(firstUnwritten);
         // Any chunk that was collected during the log scan is below the log start of a version read after it.
         JournalState state = scanJournal(hint);
         return log.advanceStart(state.logStart()) || endOffset < state.logStart()

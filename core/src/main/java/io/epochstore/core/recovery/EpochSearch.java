@@ -1,6 +1,7 @@
 package io.epochstore.core.recovery;
 
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BucketBehindException;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -19,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Finds a container's latest epoch without listing. Epoch records are dense and permanent. All methods block. */
 final class EpochSearch {
@@ -74,11 +76,16 @@ final class EpochSearch {
      */
     boolean isLatest(long epoch) {
         EpochKey nextRecord = getKey(epoch + 1);
-        List<ChunkKey> evidence = List.of(
-                nextRecord,
-                getKey(epoch + 2),
-                new JournalKey(store.containerId(), epoch + 1, JournalState.FIRST_SLOT),
-                new LogKey(store.containerId(), epoch + 1, 0));
+        var firstSlot = new JournalKey(store.containerId(), epoch + 1, JournalState.FIRST_SLOT);
+        // The last two keys are those of an epoch in format 1 or 2, whose log can precede its journal.
+        List<ChunkKey> evidence = Stream.<ChunkKey>of(
+                        nextRecord,
+                        getKey(epoch + 2),
+                        firstSlot.inBucket(EpochPlacement.locateRecord(store, epoch + 1)),
+                        firstSlot,
+                        new LogKey(store.containerId(), epoch + 1, 0))
+                .distinct()
+                .toList();
         int firstPresent = probeKeys(evidence).indexOf(true);
         if (firstPresent >= 0 && !(evidence.get(firstPresent) instanceof EpochKey) && !store.isSuperseded(epoch)) {
             throw CorruptObjectException.forMissingObject(

@@ -72,7 +72,7 @@ final class TestCluster {
 
     final Simulation simulation;
     final SimulatedObjectStore store;
-    private final Environment environment;
+    final Environment environment;
     private final ContainerConfig config;
     final TrackingAllocator allocator = new TrackingAllocator();
     private final Map<String, ContainerRuntime> nodes = new LinkedHashMap<>();

@@ -84,6 +84,18 @@ public record LogQuorum(
         }
     }
 
+    /** Waits for every reachable bucket, so that a fenced owner's copy cannot hide the seals in the others. */
+    public Observation readAllCopies(List<LogKey> copies) {
+        try (var requests = prepareRequests(copies, this::readCopy, _ -> {})) {
+            var _ = findContent(requests, _ -> false, /* awaitsLastCopy= */ true);
+            Observation observation = combineAnswers(requests.getAnswers(), copies.size());
+            if (observation.slot() instanceof Slot.Absent) {
+                throwUnlessAbsent(requests);
+            }
+            return observation;
+        }
+    }
+
     /**
      * Returns whether a majority of {@code copies} have content, for a reader that may not seal.
      *
@@ -186,8 +198,11 @@ public record LogQuorum(
     }
 
     private static boolean hasCorruptCopy(CopyRequests<?> requests) {
-        return requests.getFailures().stream()
-                .anyMatch(failure -> failure instanceof CorruptObjectException damage && !damage.isRefused());
+        return requests.getFailures().stream().anyMatch(LogQuorum::isCorruption);
+    }
+
+    private static boolean isCorruption(RuntimeException failure) {
+        return failure instanceof CorruptObjectException damage && !damage.isRefused();
     }
 
     private static Observation combineAnswers(Map<LogKey, Slot<StoredLogHeader>> answers, int copyCount) {
@@ -207,13 +222,21 @@ public record LogQuorum(
         while (true) {
             try (var requests = prepareRequests(copies, read, result -> result.ifPresent(release))) {
                 Optional<LogKey> found = findContent(requests, Optional::isPresent, /* awaitsLastCopy= */ true);
-                if (found.isPresent() || requests.getRunningCopies().isEmpty()) {
+                if (found.isPresent() || !mayHaveIntactCopy(requests, copies.size())) {
                     return takeContent(requests, found);
                 }
             }
             onBlocked.run();
             scheduler.sleep(LAST_COPY_TIMEOUT);
         }
+    }
+
+    /** A refusal counts as an outage, unless all buckets refuse, which the caller must report. */
+    private static boolean mayHaveIntactCopy(CopyRequests<?> requests, int copyCount) {
+        long refusalCount = requests.getFailures().stream()
+                .filter(failure -> !isCorruption(failure))
+                .count();
+        return !requests.getRunningCopies().isEmpty() || (refusalCount > 0 && refusalCount < copyCount);
     }
 
     private static <T> Optional<T> takeContent(CopyRequests<Optional<T>> requests, Optional<LogKey> found) {

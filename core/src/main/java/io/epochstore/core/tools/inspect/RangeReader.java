@@ -2,10 +2,12 @@ package io.epochstore.core.tools.inspect;
 
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.chunk.ChunkReader;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.log.StoredLogHeader;
@@ -22,12 +24,34 @@ public record RangeReader(ContainerStore store, Scheduler scheduler) {
      * @throws CorruptObjectException if they are damaged or absent
      */
     public byte[] readBytes(StoredRange range, long offset, int length) {
-        ByteBuf bytes = switch (range) {
-            case StoredRange.Checkpointed(ChunkExtent extent) ->
-                new ChunkReader(store, scheduler).readRange(extent, offset, length);
-            case StoredRange.Logged(SegmentOperations section) -> readPayload(section, offset, length);
-            case StoredRange.Damaged(ExtentRow extent) -> readPayload(readSection(extent), offset, length);
-        };
+        return toByteArray(
+                switch (range) {
+                    case StoredRange.Checkpointed(ChunkExtent extent) ->
+                        new ChunkReader(store, scheduler).readRange(extent, offset, length);
+                    case StoredRange.Logged(SegmentOperations section) -> readPayload(section, offset, length);
+                    case StoredRange.Damaged(ExtentRow extent) -> readPayload(readSection(extent), offset, length);
+                });
+    }
+
+    /** Like {@link #readBytes}, but a range in the live log of {@code journal} may come from any of its copies. */
+    byte[] readAnyCopy(StoredRange range, JournalState journal, long offset, int length) {
+        if (!(range instanceof StoredRange.Logged(SegmentOperations section))) {
+            return readBytes(range, offset, length);
+        }
+        LogKey key = section.header().key();
+        return toByteArray(new LogQuorum(store, scheduler)
+                .readPayload(section, journal.listLogCopies(key), offset, length, () -> {
+                    throw newMissingException(key);
+                })
+                .orElseThrow(() -> newMissingException(key)));
+    }
+
+    private static CorruptObjectException newMissingException(LogKey key) {
+        return CorruptObjectException.forMissingObject(key, "it is in the live log");
+    }
+
+    /** Releases {@code bytes}. */
+    private static byte[] toByteArray(ByteBuf bytes) {
         try {
             return ByteBufUtil.getBytes(bytes);
         } finally {
@@ -55,7 +79,6 @@ public record RangeReader(ContainerStore store, Scheduler scheduler) {
     private ByteBuf readPayload(SegmentOperations section, long offset, int length) {
         return new LogReader(store)
                 .readPayload(section.header(), section, offset, length)
-                .orElseThrow(() ->
-                        CorruptObjectException.forMissingObject(section.header().key(), "it is in the live log"));
+                .orElseThrow(() -> newMissingException(section.header().key()));
     }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -208,7 +209,9 @@ public final class StoredSegment {
     }
 
     private CompletableFuture<byte[]> startRead(StoredRange range, long offset, int length) {
+        JournalState journal = inspector.getVersion().journal();
         return scheduler.fork(
-                "export-read", () -> reader.store().rereadOnFailure(() -> reader.readBytes(range, offset, length)));
+                "export-read",
+                () -> reader.store().rereadOnFailure(() -> reader.readAnyCopy(range, journal, offset, length)));
     }
 }

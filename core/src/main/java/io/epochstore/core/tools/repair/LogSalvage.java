@@ -8,6 +8,7 @@ import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.log.LogChunk;
 import io.epochstore.core.format.log.LogHeader;
@@ -16,6 +17,7 @@ import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.state.segment.LiveChunk;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -71,7 +73,6 @@ final class LogSalvage {
                     journal.isLogStartExact(range.epoch()));
         }
         addEntries(slots, state.logStart(), endOffset, exact);
-        context.forEachInParallel(getHeaders(), this::verifyPayloads);
     }
 
     SurvivingSlots<StoredLogHeader> getSlots() {
@@ -171,22 +172,46 @@ final class LogSalvage {
         } else {
             log.readSlots(LongStream.range(startOffset, limitOffset).boxed().toList());
         }
-        for (long offset = startOffset; offset < limitOffset; offset++) {
-            Optional<StoredLogHeader> stored = log.findContent(offset);
-            if (stored.isPresent()) {
-                entries.add(
-                        new Intact(stored.get().header(), new LiveChunk(stored.get()).getEffectiveCommitTimeMillis()));
-            } else if (exact || log.isWritten(offset)) {
-                entries.add(new Lost(log.getKey(offset)));
-            } else {
-                entries.add(new Vacant(log.getKey(offset), !log.equals(slots) || offset < log.getProvenOffset()));
-            }
-        }
+        entries.addAll(context.mapInParallel(
+                LongStream.range(startOffset, limitOffset).boxed().toList(), offset -> readEntry(log, offset, exact)));
     }
 
-    private void verifyPayloads(LogHeader header) {
-        context.tryRead(() -> new LogReader(context.getStore()).readChunk(header))
-                .flatMap(chunk -> chunk)
-                .ifPresent(LogChunk::close);
+    private Entry readEntry(SurvivingSlots<StoredLogHeader> log, long offset, boolean exact) {
+        Optional<StoredLogHeader> stored = log.findContent(offset);
+        if (stored.isPresent()) {
+            return new Intact(
+                    selectIntactCopy(stored.get().header(), log.listCopies(offset)),
+                    new LiveChunk(stored.get()).getEffectiveCommitTimeMillis());
+        }
+        return exact || log.isWritten(offset)
+                ? new Lost(log.getKey(offset))
+                : new Vacant(log.getKey(offset), !log.equals(slots) || offset < log.getProvenOffset());
+    }
+
+    /** Returns the header of one of {@code copies} whose payloads are intact, or else {@code header}. */
+    private LogHeader selectIntactCopy(LogHeader header, List<? extends SystemChunkKey> copies) {
+        Stream<LogHeader> otherHeaders = copies.stream()
+                .filter(copy -> !copy.equals(header.key()))
+                .sorted(Comparator.comparing(
+                        copy -> !context.getStore().buckets().isReachable(copy.bucket())))
+                .flatMap(copy -> readHeader((LogKey) copy).stream());
+        return hasIntactPayloads(header)
+                ? header
+                : otherHeaders.filter(this::hasIntactPayloads).findFirst().orElse(header);
+    }
+
+    private Optional<LogHeader> readHeader(LogKey copy) {
+        return context.tryRead(() -> new LogReader(context.getStore()).readSlot(copy))
+                                .orElse(null)
+                        instanceof Slot.Written<StoredLogHeader> written
+                ? Optional.of(written.content().header())
+                : Optional.empty();
+    }
+
+    private boolean hasIntactPayloads(LogHeader header) {
+        Optional<LogChunk> chunk = context.tryRead(() -> new LogReader(context.getStore()).readChunk(header))
+                .flatMap(found -> found);
+        chunk.ifPresent(LogChunk::close);
+        return chunk.isPresent();
     }
 }

@@ -101,8 +101,7 @@ final class SurvivingSlots<T> {
                 context,
                 new SlotAccess<>(
                         copies::apply,
-                        offset ->
-                                toObserved(quorum.readCommittedSlot(copies.apply(offset), /* awaitsLastCopy= */ true)),
+                        offset -> toObserved(quorum.readAllCopies(copies.apply(offset))),
                         (offset, seal) -> toObserved(quorum.sealSlot(copies.apply(offset), seal))));
     }
 

@@ -1,0 +1,194 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.CLUSTER;
+import static io.epochstore.core.container.TestCluster.CONTAINER_ID;
+import static io.epochstore.core.container.TestCluster.REJECTION;
+import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.core.tools.fsck.FsckOptions;
+import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.core.tools.repair.Repair;
+import io.epochstore.core.tools.repair.RepairOptions;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Environment;
+import io.epochstore.simulator.StoreFault;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Damage and races in a cluster of several buckets, where the copies of a slot differ. */
+class LogCopyDamageTest {
+    private static final String SECOND_RECORD = "c3/epoch/E2";
+
+    @Test
+    void lostLatestEpochRecordIsDetectedInAnyFormatBucket() {
+        runScenario(cluster -> {
+            cluster.useBuckets(3, 0);
+            Writer writer = cluster.createSegment(cluster.openContainer("first"), "a");
+            appendAndStop(cluster, cluster.openContainer("second"), writer);
+            byte[] lostRecord = cluster.getObjects().remove(SECOND_RECORD);
+
+            Container next = cluster.createContainer("next", CONTAINER_ID);
+            CompletableFuture<ContainerStatus> opened = next.open(TakeoverHint.NONE);
+            cluster.sleepMillis(10_000);
+
+            assertThat(cluster.findKeys(SECOND_RECORD)).isEmpty();
+            assertThat(next.getStatus().state()).isEqualTo(ContainerStatus.State.DAMAGED);
+            cluster.getObjects().put(SECOND_RECORD, lostRecord);
+            cluster.await(opened);
+            assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void repairUsesAnIntactCopy() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            appendAndStop(cluster, owner, writer);
+            corruptPayload(cluster, "c3/E1/log/O2.b1");
+
+            repairContainer(cluster, buckets);
+
+            assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void exportUsesAnIntactCopy() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            appendAndStop(cluster, owner, cluster.createSegment(owner, "a"));
+            corruptPayload(cluster, "c3/E1/log/O2.b1");
+            corruptPayload(cluster, "c3/E1/log/O2.b2");
+
+            assertThat(exportText(cluster.openStoredSegment("a"))).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void repairOmitsAFencedCopyBesideTwoSeals() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            Container fenced = cluster.openContainer("fenced");
+            Writer writer = cluster.createSegment(fenced, "a");
+            storeOnlyFirstCopy(cluster, fenced, writer);
+            cluster.injectFault(request -> request.key().endsWith("E1/log/O2.b1"), TRANSIENT_FAILURE);
+            Container owner = cluster.openContainer("owner");
+            cluster.append(owner, writer.newAppend(1, "one"));
+            owner.close();
+            cluster.sleepMillis(1000);
+            cluster.clearFaults();
+            cluster.getObjects().remove(SECOND_RECORD);
+
+            repairContainer(cluster, buckets);
+
+            assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void checkpointKeepsTheIntactCopyInABucketThatRefusesReads() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.injectFault(request -> request.key().endsWith(".b3"), TRANSIENT_FAILURE);
+            cluster.append(owner, writer.newAppend(1, "one"));
+            cluster.sleepMillis(1000);
+            cluster.clearFaults();
+            cluster.append(owner, writer.newAppend(2, "two"));
+            owner.close();
+            corruptPayload(cluster, "c3/E1/log/O2.b1");
+            cluster.injectFault(request -> request.key().equals("c3/E1/log/O2.b2"), REJECTION);
+
+            Container next = cluster.openContainer("next");
+            CompletableFuture<?> checkpoint = next.checkpointNow();
+            cluster.sleepMillis(20_000);
+            cluster.clearFaults();
+            cluster.await(checkpoint);
+
+            assertThat(cluster.readAll(next, writer)).isEqualTo("onetwo");
+        });
+    }
+
+    @Test
+    void readOnlyRecoveryOmitsASingleCopyAboveSlotsThatWereJustCollected() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            var release = new CompletableFuture<Void>();
+            cluster.injectFault(
+                    request -> request.clientName().equals("export")
+                            && request.key().contains("/E1/log/"),
+                    new StoreFault.Hold(release));
+            CompletableFuture<StoredSegment> segment =
+                    cluster.environment.scheduler().fork("export", () -> cluster.openStoredSegment("a"));
+            cluster.sleepMillis(1000);
+            cluster.await(owner.checkpointNow());
+            cluster.await(owner.collectNow());
+            storeOnlyFirstCopy(cluster, owner, writer);
+
+            release.complete(null);
+
+            assertThat(cluster.await(segment).getSegment().length()).isZero();
+        });
+    }
+
+    private static void appendAndStop(TestCluster cluster, Container owner, Writer writer) {
+        cluster.append(owner, writer.newAppend(1, "one"));
+        cluster.sleepMillis(1000);
+        owner.close();
+    }
+
+    /** Stops {@code owner} with an unacknowledged append in the first log bucket. */
+    private static void storeOnlyFirstCopy(TestCluster cluster, Container owner, Writer writer) {
+        cluster.injectFault(request -> request.key().matches(".*\\.b[23]"), TRANSIENT_FAILURE);
+        CompletableFuture<Long> append = cluster.startAppend(owner, writer.newAppend(1, "uncommitted"));
+        cluster.sleepMillis(1000);
+        assertThat(append).isNotDone();
+        owner.close();
+        cluster.sleepMillis(1000);
+        cluster.clearFaults();
+    }
+
+    private static void corruptPayload(TestCluster cluster, String key) {
+        byte[] bytes = cluster.getObjects().get(key);
+        bytes[bytes.length - 1]++;
+    }
+
+    private static void repairContainer(TestCluster cluster, SimulatedBuckets buckets) {
+        Environment environment = cluster.environment;
+        ObjectStore objects = cluster.store.getBackingStore();
+        BucketDirectory directory = buckets.openDirectory(objects, environment);
+        cluster.sleepMillis(1000);
+        var options = new RepairOptions(FsckOptions.FULL, List.of(), false, false);
+        new Repair(objects, directory, CLUSTER, environment, options, _ -> CONTAINER_ID)
+                .repairContainers(List.of(CONTAINER_ID), _ -> {});
+    }
+
+    private static String exportText(StoredSegment segment) {
+        var output = new ByteArrayOutputStream();
+        try {
+            segment.exportBytes(0, Long.MAX_VALUE, output);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        return output.toString(UTF_8);
+    }
+}
