@@ -1,7 +1,7 @@
 # Placing chunks in buckets
 
 With every key hashed over all buckets, one slow bucket of 13 cost a cluster on real machines 95% of its throughput, and four healthy nodes
-were failed over. The current rules are in [buckets.md](../docs/buckets.md). All runs below were single ones on a shared machine, at a load
+were failed over. The current rules are in [buckets.md](../docs/buckets.md). Unless noted, the runs were single ones on a shared machine, at a load
 average of 30 to 75 on 32 cores.
 
 ## Where the bucket is recorded
@@ -29,6 +29,8 @@ idle ones that are no better. A suspicion therefore starts probes of all peers, 
 | `slow-bucket` | `steadyAckP99Ms` | `ackMaxMs` | Failovers |
 |---|---|---|---|
 | Seed 1, before a claim waited for journal slot 1 | 318 | 4,088 | 0 |
+| Seed 2 | 272 | 4,020 | 0 |
+| Seeds 3 to 5, shortened to 20 s, on a machine that ran nothing else | 234, 235, 238 | 3,901, 4,223, 4,911 | 0 |
 
 Health, the repeated uploads and the owner's handoff to itself were not measured separately.
 
@@ -38,6 +40,21 @@ Containers in the other three buckets carried 158 of 187 MB/s, until the stalled
 three quarters applied to each container, and several stalled together. The rate then fell to about 145 MB/s, with stalls of up to 21 s.
 Now a container that has released nothing for 5 s may hold a quarter of what is free: the rate stayed at 149 to 170 MB/s, and the p99 of each second below 330 ms.
 The stalled containers acknowledged again within 2 s of the bucket's return. Their backlog, now held by the clients, took 8 s to drain instead of 6.
+
+## `zonal-log`
+
+With one of three log buckets down, a commit takes about 16 ms, and the first commit policy then lengthened the period. The p99 of a typical second was 50 ms
+before the outage and 75 during it; with a fixed period of 20 ms it was 43 and 61. A log that fast now gets the minimum period.
+
+| Run | `ackP50Ms` | `steadyAckP99Ms` | `crashStallMaxMs` | Dollars a TB |
+|---|---|---|---|---|
+| First policy | 32 | 114 | 1,191 | 34 |
+| The same at a load average of 70, with the bucket lost for good | 68 | 285 | 2,941 | 23 |
+| New policy, shortened to 30 s, on a virtual machine that ran nothing else. Its CPUs waited 308 s for the host (`valid: false`) | 31 | 148 | 1,386 | 38 |
+| The same; 191 s | 29 | 107 | 1,004 | 39 |
+| The same; 63 s | 27 | 60 | 587 | 40 |
+
+No run had a violation or used AOT caches. About every fourth second has a p99 of 70 to 100 ms even before the outage; the cause is unknown.
 
 ## Abandoned uploads
 
