@@ -96,6 +96,21 @@ class ForwardingAuthorizationTest {
     }
 
     @Test
+    void credentialSummaryShowsMissingTokenOrGrant() {
+        List<TokenDigest> tokens =
+                List.of(new TokenDigest("app", Hashing.sha256().hashString(TOKEN, UTF_8)));
+        List<Grant> grants = List.of(Grant.parse("app read a/"), Grant.parse("app write a/"));
+
+        assertThat(ListenerSecurity.create(identity, tokens, grants).summarizeCredentials())
+                .isEqualTo(ListenerSecurity.create(identity, tokens, grants.reversed())
+                        .summarizeCredentials())
+                .isNotEqualTo(
+                        ListenerSecurity.create(identity, List.of(), grants).summarizeCredentials())
+                .isNotEqualTo(ListenerSecurity.create(identity, tokens, grants.subList(0, 1))
+                        .summarizeCredentials());
+    }
+
+    @Test
     void ownerAppliesTheIntersectionOfBothScopes() throws Exception {
         assertThat(fetchScope(BEARER, "owner")).containsExactlyInAnyOrder("a/ü,1", "b/1/");
     }

@@ -55,6 +55,7 @@ public final class ClusterAgent implements AutoCloseable {
     private long claimDeniedTick;
 
     private ClusterView loggedView;
+    private boolean credentialMismatchLogged;
     private volatile boolean writeInProgress;
 
     /** ZooKeeper may answer the reads of a member, and still fail its writes. */
@@ -209,6 +210,7 @@ public final class ClusterAgent implements AutoCloseable {
             loggedView = view;
         }
         long elected = view.assignment().getController();
+        logCredentialMismatch(getHealth(elected));
         boolean candidate =
                 detector.isPolled(elected) || getHealth(elected).heartbeat().getResigned();
         detector.setMonitoredPeers(
@@ -224,6 +226,18 @@ public final class ClusterAgent implements AutoCloseable {
                     .ifPresent(next -> writeAssignment(new Observation(self, view, this::getHealth, nowNanos), next));
         } else {
             controller.observeCluster(view, this::getHealth, nowNanos);
+        }
+    }
+
+    private void logCredentialMismatch(PeerHealth elected) {
+        if (!credentialMismatchLogged
+                && elected.isAlive()
+                && !elected.heartbeat()
+                        .getCredentialBits()
+                        .equals(ownHealth.heartbeat().getCredentialBits())) {
+            credentialMismatchLogged = true;
+            LOG.warn(
+                    "This node's tokens or grants differ from the controller's. Balancing avoids a node that lacks any");
         }
     }
 
