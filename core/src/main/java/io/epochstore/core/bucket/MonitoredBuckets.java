@@ -127,8 +127,16 @@ public final class MonitoredBuckets implements BucketDirectory {
 
     @Override
     public BucketRecord requireRecord(int number, ObjectStore objects) {
-        if (record.number() < number) {
-            installRecord(new BucketRecords(objects, cluster).requireRecord(number));
+        while (record.number() < number) {
+            BucketRecord required = new BucketRecords(objects, cluster).requireRecord(number);
+            try {
+                installRecord(required);
+            } catch (ObjectStoreException failure) {
+                // The verification has bounded retries, and a takeover waits for any outage.
+                if (!failure.isRetryable()) {
+                    throw failure;
+                }
+            }
         }
         return record;
     }

@@ -299,7 +299,15 @@ final class EpochRecovery {
         if (read != null && read.getOrThrow() instanceof Slot.Written<StoredLogHeader> written) {
             return written.content();
         }
-        throw CorruptObjectException.forMissingObject(key, "the journal of epoch " + getEpoch() + " lists it as live");
+        List<LogKey> copies = epochRecord.snapshot().listLogCopies(key);
+        LogKey unanswered = copies.stream()
+                .filter(copy -> !store.buckets().isReachable(copy.bucket()))
+                .findFirst()
+                .orElse(key);
+        throw CorruptObjectException.forMissingObject(
+                unanswered,
+                "the journal of epoch " + getEpoch() + " lists it as live"
+                        + (copies.size() > 1 ? ", and none of " + copies + " was found" : ""));
     }
 
     private static Stream<LogKey> streamInheritedKeys(JournalState state) {

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 
@@ -26,6 +27,8 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
 
     /** The copies in which each slot's content or seal was seen. */
     private final Map<Long, List<LogKey>> observedCopies = new ConcurrentHashMap<>();
+
+    private final Set<Long> offsetsReadAsCommitted = ConcurrentHashMap.newKeySet();
 
     LogSequence(LogHeaderLoader loader, JournalState firstVersion) {
         this.loader = loader;
@@ -45,7 +48,7 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
             return recordCopies(
                     offset,
                     offset < committedOffset
-                            ? loader.getQuorum().readCommittedSlot(copies, observedCopies.containsKey(offset))
+                            ? loader.getQuorum().readCommittedSlot(copies, !offsetsReadAsCommitted.add(offset))
                             : loader.getQuorum().readSlot(copies));
         });
     }

@@ -53,6 +53,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Takeover {
     private static final int MAX_READ_ONLY_ATTEMPTS = 32;
+    private static final Duration UNREACHABLE_COPY_DELAY = Duration.ofMillis(500);
     private static final List<Duration> END_REREAD_DELAYS =
             LongStream.of(0, 50, 100, 200, 400).mapToObj(Duration::ofMillis).toList();
 
@@ -329,15 +330,29 @@ public final class Takeover {
 
     private <T> T runUnlessSuperseded(EpochRecovery recovery, Supplier<T> step) {
         return store.rereadOnFailure(() -> {
-            try {
-                return step.get();
-            } catch (CorruptObjectException exception) {
-                throwUnlessSuperseded(recovery, exception);
-                throw new FencedException(
-                        new EpochKey(store.containerId(), recovery.getEpoch() + 1),
-                        "another contender claimed the epoch and collected " + exception.getKey());
+            while (true) {
+                try {
+                    return step.get();
+                } catch (CorruptObjectException exception) {
+                    if (exception.isMissing() && store.isSuperseded(recovery.getEpoch())) {
+                        throw new FencedException(
+                                new EpochKey(store.containerId(), recovery.getEpoch() + 1),
+                                "another contender claimed the epoch and collected " + exception.getKey());
+                    }
+                    if (!isUnansweredCopy(exception)) {
+                        throw exception;
+                    }
+                    scheduler.sleep(UNREACHABLE_COPY_DELAY);
+                }
             }
         });
+    }
+
+    /** A log chunk that the other buckets lack is unavailable, and not lost, while its last bucket is down. */
+    private boolean isUnansweredCopy(CorruptObjectException exception) {
+        return exception.isMissing()
+                && ChunkKey.parse(exception.getKey()).orElse(null) instanceof LogKey copy
+                && !store.buckets().isReachable(copy.bucket());
     }
 
     private Optional<RecoveredState> tryReadCommitted(EpochRecovery recovery, TakeoverHint hint) {
