@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * After all segments are deleted and collected, no pack or segment chunk remains, and each fenced epoch has its record
- * and first journal slot. If it was sealed, and not handed off, it also has exactly its seals: two consecutive journal
- * slots, and one log slot in at most two buckets.
+ * and first journal slot. If it was sealed, and not handed off, it also has exactly the seals that the next record
+ * names: two consecutive journal slots, and one log slot in at most two buckets.
  * A listing cannot tell whether a table chunk is referenced.
  */
 final class GarbageIsDeleted implements Guarantee {
@@ -21,13 +21,13 @@ final class GarbageIsDeleted implements Guarantee {
     @Override
     public void checkHistory(RecordedHistory history, Consumer<String> violations) {
         for (Call call : history.calls()) {
-            if (call.result() instanceof Result.Keys(List<String> keys)) {
-                keys.forEach(key -> checkKey(key, keys, violations));
+            if (call.result() instanceof Result.Keys(List<String> keys, List<String> seals)) {
+                keys.forEach(key -> checkKey(key, keys, seals, violations));
             }
         }
     }
 
-    private static void checkKey(String key, List<String> keys, Consumer<String> violations) {
+    private static void checkKey(String key, List<String> keys, List<String> seals, Consumer<String> violations) {
         if (key.contains("/pack/") || key.contains("/segment/")) {
             violations.accept(key + " remains after the deletion of all segments");
         }
@@ -48,7 +48,9 @@ final class GarbageIsDeleted implements Guarantee {
                 : Stream.of(1L, lastSlot - 1, lastSlot).distinct().toList();
         // An owner whose first journal slot is sealed has written no log slot.
         boolean lacksSeal = lastSlot <= 2 && !log.isEmpty() && log.getFirst() > 0;
-        if (lacksSeal || log.size() > 2 || Set.copyOf(log).size() > 1 || !journal.equals(expectedJournal)) {
+        boolean matchesRecord = keys.containsAll(seals.stream().filter(seal -> seal.startsWith(epochPrefix)).toList())
+                && log.equals(listSlots(epochPrefix + "log/", seals));
+        if (lacksSeal || !matchesRecord || log.size() > 2 || Set.copyOf(log).size() > 1 || !journal.equals(expectedJournal)) {
             violations.accept(
                     "expected only permanent slots under %s, but found the log slots %s and the journal slots %s"
                             .formatted(epochPrefix, log, journal));

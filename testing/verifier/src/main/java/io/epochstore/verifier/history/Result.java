@@ -30,7 +30,8 @@ public sealed interface Result {
         }
     }
 
-    record Keys(List<String> keys) implements Result {}
+    /** The stored {@code keys}, and the {@code seals} that the epoch records among them name. */
+    record Keys(List<String> keys, List<String> seals) implements Result {}
 
     /** An error that promises that the call had no effect. */
     record Refused(ErrorReason reason, String message) implements Result {}

@@ -3,6 +3,7 @@ package io.epochstore.verifier.scenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstore.harness.admin.PermanentSeals;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.harness.task.Tasks;
@@ -146,12 +147,13 @@ final class ScenarioCluster implements AutoCloseable {
                         client.getAdmin().collectContainer(containerId).get();
                         client.getAdmin().auditContainer(containerId, 0).get();
                     });
+            List<String> keys = listKeys();
             history.addCall(
                     Call.SCENARIO_CLIENT,
                     history.getTimeMicros(),
                     Call.NO_SEGMENT,
                     new Request.ListObjects(),
-                    new Result.Keys(listKeys()));
+                    new Result.Keys(keys, PermanentSeals.readSealKeys(stores, keys)));
         }
     }
 

@@ -36,6 +36,7 @@ class CheckReportTest {
     private static final long SECOND_MICROS = 1_000_000;
     private static final Result DONE = new Result.Done();
     private static final Result UNKNOWN = new Result.Unknown("");
+    private static final List<String> SEAL_KEYS = List.of("c0/E1/log/O5", "c0/E1/journal/O2", "c0/E1/journal/O3");
     private static final List<String> PERMANENT_KEYS = List.of(
             "c0/epoch/E2", "c0/epoch/E1", "c0/E1/journal/O1", "c0/E1/log/O5", "c0/E1/journal/O2", "c0/E1/journal/O3");
 
@@ -327,6 +328,12 @@ class CheckReportTest {
     }
 
     @Test
+    void detectsTheLossOfAllSealsOfAnEpoch() {
+        addListing(List.copyOf(Sets.difference(Set.copyOf(PERMANENT_KEYS), Set.copyOf(SEAL_KEYS))));
+        assertThat(findViolations().get(GarbageIsDeleted.class.getSimpleName())).hasSize(1);
+    }
+
+    @Test
     void detectsSlowCall() {
         calls.add(
                 new Call("other", 0, 31 * SECOND_MICROS, SEGMENT_ID, new Request.GetInfo(), new Result.NotApplied("")));
@@ -398,7 +405,7 @@ class CheckReportTest {
     }
 
     private void addListing(List<String> keys) {
-        addCall(Call.SCENARIO_CLIENT, Call.NO_SEGMENT, new Request.ListObjects(), new Result.Keys(keys));
+        addCall(Call.SCENARIO_CLIENT, Call.NO_SEGMENT, new Request.ListObjects(), new Result.Keys(keys, SEAL_KEYS));
     }
 
     private void addCall(Request request, Result result) {
