@@ -87,7 +87,7 @@ final class ContainerSimulation {
                 buckets,
                 RandomConfig.drawConfig(choices, buckets.getMaxBucketCount()),
                 history);
-        monitor = new StoreMonitor(store.getBackingStore(), cluster.getLostObjects(), history);
+        monitor = new StoreMonitor(store.getBackingStore(), cluster.getLostObjects(), history, scheduler);
         run = new RunContext(simulation, scheduler, store, cluster, history, choices);
         router = new RequestRouter(run);
     }

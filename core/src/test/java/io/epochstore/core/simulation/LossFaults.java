@@ -3,7 +3,6 @@ package io.epochstore.core.simulation;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
@@ -12,7 +11,6 @@ import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.StoreRequest;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -113,7 +111,6 @@ final class LossFaults {
         int containerId = owner.containerId();
         if (position.epoch() != cluster.getLatestEpoch(containerId)
                 || cluster.getSecondClaimants().wasClaimSent(containerId, position.epoch() + 1)
-                || hasJournalSeal(containerId, position.epoch())
                 || cluster.getLostObjects().findEvidence(containerId).isPresent()
                 || cluster.getLiveInstances().stream()
                         .anyMatch(other -> other.containerId() == containerId && !other.equals(owner))) {
@@ -142,17 +139,6 @@ final class LossFaults {
         cluster.restartNode(owner.node());
         cluster.getLostObjects().loseTail(containerId, position, keys);
         return true;
-    }
-
-    /** An owner that renews its epoch is its own contender, and its claim may be in flight once it has sealed. */
-    private boolean hasJournalSeal(int containerId, long epoch) {
-        Map<String, byte[]> objects = run.store().getBackingStore().getObjects();
-        String prefix = ChunkKey.formatEpochPrefix(containerId, epoch) + "journal/";
-        return findStoredKeys(key -> key.startsWith(prefix)).stream()
-                .anyMatch(key -> Envelope.isSeal(
-                        SimulatedCluster.CLUSTER_ID,
-                        (JournalKey) ChunkKey.parse(key).orElseThrow(),
-                        objects.get(key)));
     }
 
     private List<String> findStoredKeys(Predicate<String> filter) {

@@ -1,5 +1,8 @@
 package io.epochstore.core.simulation;
 
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.core.format.metadata.PackRow;
+import io.epochstore.core.format.chunk.ChunkReader;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
@@ -35,13 +38,15 @@ final class StoreMonitor {
     private final InMemoryObjectStore objects;
     private final LostObjects lostObjects;
     private final History history;
+    private final Scheduler scheduler;
     private final Map<Integer, EpochRecord> latestRecords = new HashMap<>();
     private final Set<ChunkKey> permanentKeys = new HashSet<>();
     private final Set<ChunkKey> grantedEnds = new HashSet<>();
     private final Set<String> storedKeys = new HashSet<>();
     private final Set<String> collectedKeys = new HashSet<>();
 
-    StoreMonitor(InMemoryObjectStore objects, LostObjects lostObjects, History history) {
+    StoreMonitor(InMemoryObjectStore objects, LostObjects lostObjects, History history, Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.lostObjects = lostObjects;
         this.objects = objects;
         this.history = history;
@@ -84,6 +89,10 @@ final class StoreMonitor {
             return;
         }
         checkNotWritten(key);
+        history.countIf(
+                key instanceof PackKey
+                        && new ChunkReader(openStore(key), scheduler).readFooter(key).size() > PackRow.PAGE_EXTENTS,
+                RarePath.PACK_WITH_SEVERAL_PAGES);
         boolean seal = isSeal(key);
         history.countIf(
                 collectedKeys.remove(key.format()),

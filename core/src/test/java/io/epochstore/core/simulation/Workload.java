@@ -27,6 +27,7 @@ final class Workload {
     private static final List<String> SEGMENT_NAMES = List.of("a", "b", "b/1", "b/2", "c");
     private static final int WRITER_COUNT = 5;
     private static final int OTHER_CLIENT_COUNT = 3;
+    private static final int RUNS_PER_WIDE_BATCH = 5;
 
     private final RunContext run;
     private final Simulation simulation;
@@ -53,6 +54,9 @@ final class Workload {
         IntStream.range(0, WRITER_COUNT).forEach(_ -> clients.add(scheduler.forkAction("writer", this::runWriters)));
         IntStream.range(0, OTHER_CLIENT_COUNT)
                 .forEach(_ -> clients.add(scheduler.forkAction("client", this::runOtherRequests)));
+        if (choices.drawOneIn(RUNS_PER_WIDE_BATCH)) {
+            clients.add(scheduler.forkAction("wide-batch", this::runWideBatches));
+        }
     }
 
     /** Returns a future that completes when every writer knows the outcome of all its appends. */
@@ -68,6 +72,29 @@ final class Workload {
                     .ifPresent(segmentId -> new WriterClient(run, router, segmentId)
                             .runAppends(() -> !stopped && simulation.getTimeMillis() < endMillis));
             scheduler.sleep(choices.drawDuration(50, 500));
+        }
+    }
+
+    /** Appends to so many segments at once that their packs have several pages, and then uses those segments. */
+    private void runWideBatches() {
+        List<String> names = IntStream.range(0, choices.drawMagnitude(20, 50)).mapToObj(index -> "wide/" + index).toList();
+        while (!segmentIdsByName.keySet().containsAll(names)) {
+            if (stopped) {
+                return;
+            }
+            for (String name : names) {
+                if (!segmentIdsByName.containsKey(name)) {
+                    var _ = router.sendAction(0, "create", context -> createSegment(context, name, 1));
+                }
+            }
+            scheduler.sleep(choices.drawDuration(1000, 4000));
+        }
+        List<Long> segmentIds = names.stream().map(segmentIdsByName::get).toList();
+        for (long sequence = 1; sequence <= 3 && !stopped; sequence++) {
+            new WideBatchClient(run, router).appendToAll(segmentIds, sequence);
+            for (int count = 0; count < 20 && !stopped; count++) {
+                sendSegmentRequest(choices.drawElement(segmentIds));
+            }
         }
     }
 

@@ -25,7 +25,8 @@ public record PackRow(
         List<LiveExtent> liveExtents,
         long firstSegmentId,
         long lastSegmentId) {
-    private static final int PAGE_EXTENTS = 16;
+    /** A pack with more extents than this has pages. */
+    public static final int PAGE_EXTENTS = 16;
 
     /** Identifies an extent in a pack. */
     public record LiveExtent(long segmentId, long startOffset, int length) {
