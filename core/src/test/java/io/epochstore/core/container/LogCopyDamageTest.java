@@ -8,6 +8,7 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
@@ -68,7 +69,7 @@ class LogCopyDamageTest {
     }
 
     @Test
-    void exportUsesAnIntactCopy() {
+    void fsckReportsEachCorruptCopyAndExportUsesTheIntactOne() {
         runScenario(cluster -> {
             cluster.useBuckets(1, 3);
             Container owner = cluster.openContainer("owner");
@@ -76,6 +77,9 @@ class LogCopyDamageTest {
             corruptPayload(cluster, "c3/E1/log/O2.b1");
             corruptPayload(cluster, "c3/E1/log/O2.b2");
 
+            assertThat(cluster.runFsck().problems())
+                    .extracting(Problem::subject)
+                    .containsExactlyInAnyOrder("c3/E1/log/O2.b1", "c3/E1/log/O2.b2");
             assertThat(exportText(cluster.openStoredSegment("a"))).isEqualTo("one");
         });
     }

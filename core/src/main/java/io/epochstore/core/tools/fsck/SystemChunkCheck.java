@@ -1,5 +1,9 @@
 package io.epochstore.core.tools.fsck;
 
+import io.epochstore.core.format.log.StoredLogHeader;
+import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -28,6 +32,13 @@ final class SystemChunkCheck {
     private final ContainerInspector inspector;
     private final ContainerStore store;
 
+    /** A key at which the chunk of {@code header} may be stored. */
+    private record LogCopy(LogHeader header, LogKey key) {
+        boolean wasRead() {
+            return key.equals(header.key());
+        }
+    }
+
     SystemChunkCheck(CheckContext context) {
         this.context = context;
         this.inspector = context.inspector();
@@ -35,15 +46,17 @@ final class SystemChunkCheck {
     }
 
     void verifyLogPayloads() {
-        List<LogHeader> sample = inspector.getVersion().liveLog().stream()
+        JournalState journal = inspector.getVersion().journal();
+        List<LogCopy> sample = inspector.getVersion().liveLog().stream()
                 .map(LiveChunk::getHeader)
-                .filter(header ->
-                        context.drawSample(header.key(), context.options().payloadFraction()))
+                .flatMap(header -> journal.listLogCopies(header.key()).stream().map(key -> new LogCopy(header, key)))
+                .filter(copy -> copy.wasRead() || isInListedBucket(copy.key))
+                .filter(copy -> context.drawSample(copy.key, context.options().payloadFraction()))
                 .toList();
         context.verifyAll(
                 sample,
-                this::verifyLogChunk,
-                (version, header) -> version.journal().isLiveLog(header.key()));
+                copy -> copy.wasRead() ? verifyLogChunk(copy.header) : verifyOtherCopy(copy.key),
+                (version, copy) -> version.journal().isLiveLog(copy.key));
     }
 
     /** Returns whether all table chunks are intact. */
@@ -93,6 +106,14 @@ final class SystemChunkCheck {
         return header.segments().stream()
                 .mapToLong(SegmentOperations::payloadLength)
                 .sum();
+    }
+
+    /** Any one copy may be absent or a seal. Its bytes are counted with the copy that recovery has read. */
+    private long verifyOtherCopy(LogKey key) {
+        if (new LogReader(store).readSlot(key) instanceof Slot.Written<StoredLogHeader> written) {
+            var _ = verifyLogChunk(written.content().header());
+        }
+        return 0;
     }
 
     private long verifyTableChunk(TableChunkDescriptor table) {

@@ -3,6 +3,8 @@ package io.epochstore.core.tools.repair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.simulation.SimulatedBuckets;
+import java.util.function.BiFunction;
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
@@ -48,6 +50,8 @@ final class RepairCluster {
     static final TableSettings SMALL_TABLES = new TableSettings(128, 600, 3, 700, 2);
 
     private static final int PAGE_SIZE = 3;
+    private static final int FORMAT_BUCKET_COUNT = Integer.getInteger("epochstore.repair.buckets", 1);
+    private static final int LOG_BUCKET_COUNT = Integer.getInteger("epochstore.repair.logBuckets", 0);
 
     /** A node with its container. */
     record Node(SimulatedProcess process, Container container) {}
@@ -59,6 +63,7 @@ final class RepairCluster {
     final SimulatedObjectStore store;
     final Environment environment;
     private final ContainerConfig config;
+    private final BiFunction<ObjectStore, Environment, BucketDirectory> openDirectory;
     private int processCount;
 
     /** Changes what a repair sees of the store. */
@@ -68,6 +73,9 @@ final class RepairCluster {
         this.simulation = simulation;
         this.environment = environment;
         store = new SimulatedObjectStore(simulation);
+        openDirectory = FORMAT_BUCKET_COUNT + LOG_BUCKET_COUNT == 1
+                ? (objects, _) -> BucketDirectory.ofSingleBucket(objects)
+                : new SimulatedBuckets(simulation, environment, FORMAT_BUCKET_COUNT, LOG_BUCKET_COUNT)::openDirectory;
         config = ContainerConfig.DEFAULT
                 .withTable(tables)
                 .withCheckpoint(new CheckpointSettings(1 << 20, 8, Duration.ofSeconds(15), 300, 4));
@@ -89,7 +97,7 @@ final class RepairCluster {
         var allocator = new TrackingAllocator();
         Container container = new ContainerRuntime(
                         process.getEnvironment(),
-                        store.connect(process, allocator),
+                        openDirectory.apply(store.connect(process, allocator), process.getEnvironment()),
                         allocator,
                         CLUSTER,
                         process.getName(),
@@ -129,7 +137,7 @@ final class RepairCluster {
             List<RepairReport> reports = new ArrayList<>();
             new Repair(
                             objects,
-                            BucketDirectory.ofSingleBucket(objects),
+                            openDirectory.apply(objects, process.getEnvironment()),
                             CLUSTER,
                             process.getEnvironment(),
                             options,

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Damages each object of a seeded history in turn, repairs the container and compares it with the model.
  *
  * <p>{@code -Depochstore.repair.seeds=N} runs N histories, from {@code -Depochstore.repair.firstSeed}.
+ * {@code -Depochstore.repair.buckets} and {@code -Depochstore.repair.logBuckets} give them several buckets.
  */
 class RepairSimulationTest {
     private static final int SAMPLES_OF_SEVERAL_OBJECTS = 20;
