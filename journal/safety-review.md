@@ -1,55 +1,61 @@
-# Safety review of format 2 and of store identity
+# Safety review of stored format 3
 
-Three questions: did a check become looser, can the new rules in `core` lose data, and can a copy of a bucket still serve silently?
+An independent reading of the changes since e1a485d, for lost bytes, wrong or stale answers, deleted references, wrong expiry and leaks.
 
-## Copies of a bucket, on real processes
+## Method
 
-Each variant ran two emulators, ZooKeeper and one or two nodes with four containers. The CLI appended `A`, the bucket was copied through
-the S3 API, and the CLI appended `B`. A dash means that the variant ran only after the fix.
+The code was read against the design's rules for placement, the log on three buckets, the handoff and damage. Each suspicion became a
+test in simulated time, and each fault below failed a test before its fix. `RepairSimulationTest`, which had only ever used one bucket,
+was then run with several (`-Depochstore.repair.buckets=3 -Depochstore.repair.logBuckets=3`), and found the last fault.
 
-| Variant | Before | After |
+## Faults
+
+All are fixed, all need several buckets, and `LogCopyDamageTest` covers them.
+
+| Condition | Result | Cause |
 |---|---|---|
-| SIGKILL; restart on the copy, with the same name at another endpoint | **Served `A`**, and the original then refused to serve | Conflict; the original serves `AB` |
-| SIGKILL; the copy is restored in place | **Served `A`** | Conflict until `accept-restore` |
-| The only node is paused; another starts on the copy at another endpoint | **Offset 1 was given twice**, and the correct node exited | The node on the copy exits |
-| SIGTERM; restart on the copy at another endpoint | The copy claimed the three idle containers, after which neither store could serve all four | Conflict; the original serves all four |
-| SIGKILL with another bucket name; SIGTERM with a restore in place | - | Conflict |
-| The node on the copy starts during a restart of the cluster, or during a ZooKeeper outage with or without loss of its data | - | It exits |
-| Two ZooKeepers, started together and then in turn | - | Both report the conflict; `AB` survives |
+| One of three log copies has a corrupt payload | `repair` declared the bytes lost | It read only the copy that gave the header |
+| An epoch record is lost, and a fenced owner's copy lies beside two seals | After `repair`, unacknowledged bytes replaced acknowledged ones | It stopped at the first copy with content |
+| The latest epoch record is lost among several format buckets | A contender without evidence created that record again | The probe for journal slot 1 lacked its bucket |
+| One copy is corrupt, and the bucket of the other answers 403 | A checkpoint recorded damage and marked the intact copy | A refusal counted as an answer |
+| A checkpoint collects slots during a read-only recovery | An uncommitted slot with one copy was included | Copies were counted only below the first hole |
+| One copy is corrupt | `export` could fail although another was intact | It read one copy |
+| One copy is corrupt | `fsck` and `repair` reported it at random | They verified the copy that answered first |
 
-The cause was that a founder compared only bucket names, and the evidence is up to 5 s old after a crash.
+The common cause: a log header's key names *one* copy, and the tools took it for *the* chunk. The container simulation does not run
+`repair` or `export`, and its `fsck` does not know the buckets.
 
-| Option | Result |
+Reading found no fault in the sealing and claim of a takeover, the handoff, the audit's classifier and cursors, retirement, reads confirmed
+by a slot, hedged and abandoned requests, `ConsumableBuffer`, `PageCache`, pack pages, the retention queue and its backfill, or `RowTable`.
+
+The simulation now writes packs with several pages: 20 in 100 seeds. A first attempt with up to 64 independent writers wrote none, since
+the small random limits split their appends over many checkpoints. One batch to all segments does it. The new draw changes every seed's run.
+
+## Changed checks
+
+| Check | Judgement |
 |---|---|
-| Treat every new endpoint as a copy | It misses a restore in place. After a crash, a replacement node behind a new proxy would wait for an operator |
-| Check all containers at every cold start | One lost object would stop the cluster, and the last 5 s would still pass |
-| Compare the creation times of two permanent objects, and check all containers only for a new endpoint (chosen) | Two GETs for a comparison. A replica that keeps creation times and is under 5 s old still passes after a crash |
+| `GarbageIsDeleted` | **Was looser:** an epoch whose seals were all deleted passed as a handoff. It now requires the seals that the next record names |
+| `LossFaults` skipped each epoch with a journal seal | **Was wider than its reason,** a claim in flight, which `wasClaimSent` tests exactly. Removed |
+| `LossFaults` skips an epoch whose successor's claim was sent | Sound: that contender cannot have the evidence of the loss |
+| `RequestContext.damagedAtStart` | Accepts one more case, rightly: a refusal by a container that was `DAMAGED` at the request. A fault must still explain it |
+| `StoreMonitor` accepts a claim without seals | As strict: only from the previous owner, and any later content at the granted ends fails |
+| One more permanent object in six tests | As strict: the counts stay exact, and the design makes journal slot 1 permanent |
+| `AssignmentObserver` | Exempts only a restored, older entry whose target is the present owner. The next write is still compared |
+| `BackpressureTest.fastCheckpointIsSplitIntoParallelChunks` | Narrower: it forces packs, since direct chunks are no longer split for speed. No safety property |
+| `SimulatedObjectStore` with consumable content | It cannot compare released bytes, so it checks less for those uploads. Their checksums still cover a change |
+| `ThreeYears` | Same limits over longer windows, so more sensitive to a trend. The hottest container now shows that years 4 to 6 are flat, not year 3 |
+| `QueryLimiterTest`, `StalledReaderTest` | The budgets changed; both still test the exact boundary |
+| `CommitScheduleTest`, `ReadFaults`, `MemoryIsReleased`, `ExactlyGarbageIsDeleted`, `RequestsCompleteInBoundedTime`, `hasDamagedContainer` | Stricter |
 
-A first version let `accept-restore` only discard the recorded times, which left the store unprotected until a periodic task recorded
-them again. `eachRestoreInPlaceNeedsAcceptance` exposed that interval. The acceptance now records them in the same write.
+## Open, from reading only
 
-## Checks
+- When a damaged extent is truncated, only the log copy that it names is marked. The audit finds the others, within its rotation.
+- `repair`, `export` and the retirement check consider only that named copy of a damaged extent.
+- With a lost epoch record *and* a log bucket down, `repair` can see one seal and one fenced copy, and then takes the copy.
+- After a lost epoch record, `repair` keeps the previous epoch's seals, but not its journal slot 1.
 
-| Check | Finding | Now |
-|---|---|---|
-| `DamageIsContained` | One fault of a key excused every error that named it, of any kind, on any node, at any time | The same node must have received that kind of fault. For a query on an owner, no successful read may lie between the fault and the request |
-| `UNAVAILABLE` | It passed without naming an object | It fails the run |
-| An owner that stops on its own slot | One faulty read at any time excused it | It needs a lost journal slot |
-| `StoreMonitor` | A lost *record* excused a claim without a seal in its slot | Only a lost seal does |
-| The copy for `fsck` | It regains only objects that were lost on purpose | Unchanged |
-| `WritersAreRemembered` | Stricter: only a requested removal excuses lost state | Unchanged |
-| `LogFormatTest` | Only an unknown tag gets the new exception | Unchanged |
-| `ParserFuzzTarget` | It had lost its seeds of format 1 | It has an epoch record and a table block of format 1 |
-| The verifier's `GarbageIsDeleted` | As strict: exactly two journal slots, and consecutive | Unchanged |
+## Not covered
 
-Rejecting every stop after read faults failed 10 of 2,000 seeds. In each, a create found the owner's object present, and its rereads were
-corrupt. One was a pack, which the looser check did not excuse either. So a read error could end an epoch, after 30 s. The check first
-excused that. The owner now [rereads until it is fenced](damage-containment.md), and the excuse is removed.
-
-Requiring a recent faulty read for every error was wrong, and failed 57 of 2,000 seeds: a blocked takeover, a blocked publication and
-maintenance repeat a recorded failure without reading.
-
-## `core`
-
-Reading the changes to `takeover`, `journal`, `gc`, `audit`, `command` and `segment` found no loss and no wrong answer. An epoch that
-format 1 wrote collected its marks without delay, so the loss of its last journal record is harmless only from the first takeover on.
+Races between real threads, the HTTP client beyond `RequestWriter`, `SplitDeletion`, table merges, tails and catch-up, the resumption of
+`fsck`, the controller and its deleted tests, and the Spin models. The fixes were tested in simulated time, not on real processes.

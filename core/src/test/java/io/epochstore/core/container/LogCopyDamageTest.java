@@ -8,7 +8,6 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
@@ -16,6 +15,7 @@ import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.FsckOptions;
+import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.core.tools.repair.Repair;
 import io.epochstore.core.tools.repair.RepairOptions;

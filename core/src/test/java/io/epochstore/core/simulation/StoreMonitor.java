@@ -1,7 +1,5 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.runtime.Scheduler;
-import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.format.chunk.ChunkReader;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalRecord;
@@ -18,10 +16,12 @@ import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.log.LogReader;
+import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.simulation.History.ClaimedWithoutFence;
 import io.epochstore.core.simulation.History.PermanentObjectDeleted;
 import io.epochstore.objectstore.InMemoryObjectStore;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.StoreRequest;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,7 +91,10 @@ final class StoreMonitor {
         checkNotWritten(key);
         history.countIf(
                 key instanceof PackKey
-                        && new ChunkReader(openStore(key), scheduler).readFooter(key).size() > PackRow.PAGE_EXTENTS,
+                        && new ChunkReader(openStore(key), scheduler)
+                                        .readFooter(key)
+                                        .size()
+                                > PackRow.PAGE_EXTENTS,
                 RarePath.PACK_WITH_SEVERAL_PAGES);
         boolean seal = isSeal(key);
         history.countIf(

@@ -33,7 +33,8 @@ record WideBatchClient(RunContext run, RequestRouter router) {
         while (!decided) {
             run.scheduler().sleep(run.choices().drawDuration(100, 2000));
             var response = router.sendRequest(containerId, "append", context -> tryAppend(context, payloads));
-            decided = RequestRouter.awaitResponse(run.scheduler(), response, TIMEOUT).orElse(false);
+            decided = RequestRouter.awaitResponse(run.scheduler(), response, TIMEOUT)
+                    .orElse(false);
         }
     }
 
@@ -48,7 +49,9 @@ record WideBatchClient(RunContext run, RequestRouter router) {
             appends.add(new Append(
                     payload.writer().segmentId(),
                     WRITER_ID,
-                    writers.get(index) instanceof Outcome.Success<OpenedWriter>(OpenedWriter opened) ? opened.generation() : 0,
+                    writers.get(index) instanceof Outcome.Success<OpenedWriter>(OpenedWriter opened)
+                            ? opened.generation()
+                            : 0,
                     payload.sequence(),
                     0,
                     Append.ANY_OFFSET,
@@ -61,11 +64,12 @@ record WideBatchClient(RunContext run, RequestRouter router) {
             switch (outcomes.get(index)) {
                 case Outcome.Success<Long>(Long offset) ->
                     run.history().addEvent(new Acknowledged(payloads.get(index), offset, context.finishSpan()));
-                case Outcome.Failure<Long> failure -> decided &= switch (failure.code()) {
-                    // A gap follows an append that a seal has refused.
-                    case SEGMENT_NOT_FOUND, SEGMENT_SEALED, SEQUENCE_GAP -> true;
-                    default -> false;
-                };
+                case Outcome.Failure<Long> failure ->
+                    decided &= switch (failure.code()) {
+                        // A gap follows an append that a seal has refused.
+                        case SEGMENT_NOT_FOUND, SEGMENT_SEALED, SEQUENCE_GAP -> true;
+                        default -> false;
+                    };
             }
         }
         return decided;

@@ -77,7 +77,9 @@ final class Workload {
 
     /** Appends to so many segments at once that their packs have several pages, and then uses those segments. */
     private void runWideBatches() {
-        List<String> names = IntStream.range(0, choices.drawMagnitude(20, 50)).mapToObj(index -> "wide/" + index).toList();
+        List<String> names = IntStream.range(0, choices.drawMagnitude(20, 50))
+                .mapToObj(index -> "wide/" + index)
+                .toList();
         while (!segmentIdsByName.keySet().containsAll(names)) {
             if (stopped) {
                 return;

@@ -1,8 +1,5 @@
 package io.epochstore.core.tools.fsck;
 
-import io.epochstore.core.format.log.StoredLogHeader;
-import io.epochstore.core.format.layout.Slot;
-import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
@@ -11,11 +8,14 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.format.table.KeyBound;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.state.segment.LiveChunk;

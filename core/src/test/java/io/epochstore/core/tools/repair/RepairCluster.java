@@ -3,8 +3,6 @@ package io.epochstore.core.tools.repair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.core.simulation.SimulatedBuckets;
-import java.util.function.BiFunction;
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
@@ -20,6 +18,7 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.format.table.TableSettings;
+import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 

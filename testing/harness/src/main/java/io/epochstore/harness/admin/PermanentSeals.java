@@ -1,12 +1,12 @@
 package io.epochstore.harness.admin;
 
-import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.s3.S3Stores;
 import java.util.List;
 import java.util.UUID;
 

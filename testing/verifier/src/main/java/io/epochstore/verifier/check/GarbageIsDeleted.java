@@ -48,9 +48,15 @@ final class GarbageIsDeleted implements Guarantee {
                 : Stream.of(1L, lastSlot - 1, lastSlot).distinct().toList();
         // An owner whose first journal slot is sealed has written no log slot.
         boolean lacksSeal = lastSlot <= 2 && !log.isEmpty() && log.getFirst() > 0;
-        boolean matchesRecord = keys.containsAll(seals.stream().filter(seal -> seal.startsWith(epochPrefix)).toList())
+        boolean matchesRecord = keys.containsAll(seals.stream()
+                        .filter(seal -> seal.startsWith(epochPrefix))
+                        .toList())
                 && log.equals(listSlots(epochPrefix + "log/", seals));
-        if (lacksSeal || !matchesRecord || log.size() > 2 || Set.copyOf(log).size() > 1 || !journal.equals(expectedJournal)) {
+        if (lacksSeal
+                || !matchesRecord
+                || log.size() > 2
+                || Set.copyOf(log).size() > 1
+                || !journal.equals(expectedJournal)) {
             violations.accept(
                     "expected only permanent slots under %s, but found the log slots %s and the journal slots %s"
                             .formatted(epochPrefix, log, journal));

@@ -3,9 +3,9 @@ package io.epochstore.verifier.scenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstore.harness.admin.PermanentSeals;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.harness.admin.PermanentSeals;
 import io.epochstore.harness.task.Tasks;
 import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
