@@ -124,7 +124,9 @@ final class CallbackQueue {
             return;
         }
         var queueEnd = new CompletableFuture<Void>();
-        loop.execute(() -> queueCallback(() -> executeInBackground(() -> queueEnd.complete(null))));
+        // Each thread has two queues, and this passes through all four.
+        loop.execute(() -> loop.executeInBackground(
+                () -> queueCallback(() -> executeInBackground(() -> queueEnd.complete(null)))));
         CompletableFuture<Void> waitEnd = CompletableFuture.allOf(
                 queueEnd, CompletableFuture.allOf(pendingDeliveries.toArray(CompletableFuture<?>[]::new)));
         NodeTransport.Timer timer = loop.schedule(timeout, () -> {

@@ -90,6 +90,11 @@ final class TailSubscription extends RoutedOperation implements Subscription {
 
     @Override
     void onFailure(EpochstoreException failure) {
+        // The failure has overtaken the background task of close().
+        if (closed) {
+            complete();
+            return;
+        }
         streams.removeSubscription(this);
         dispatchTask(() -> completion.completeExceptionally(failure));
     }

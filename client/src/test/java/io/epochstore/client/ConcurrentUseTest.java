@@ -3,6 +3,7 @@ package io.epochstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.RemoveWriterResponse;
@@ -12,7 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -261,6 +264,49 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         var result = writer.append(PAYLOAD);
         nodeA.takeAppend().acknowledge(9);
         assertThat(result.join()).isEqualTo(new AppendResult(2, 9));
+    }
+
+    @Test
+    void closedSubscriptionCompletesNormallyAlthoughClientClosesNext() {
+        var release = new CompletableFuture<Void>();
+        blockBackgroundTasks(release).join();
+        Subscription subscription = client.subscribe(SEGMENT_ID, 5, (offset, data) -> {});
+
+        subscription.close();
+        client.abort();
+        release.complete(null);
+
+        assertThat(subscription.getCompletion().join()).isEqualTo(5);
+    }
+
+    @Test
+    void closeWaitsForSubscriptionThatHasNotStarted() throws Exception {
+        var firstRelease = new CompletableFuture<Void>();
+        var secondRelease = new CompletableFuture<Void>();
+        blockBackgroundTasks(firstRelease).join();
+        var secondStart = blockBackgroundTasks(secondRelease);
+        var completion = client.subscribe(SEGMENT_ID, 0, (offset, data) -> {}).getCompletion();
+        var close = startBlockingCall(client::close);
+
+        firstRelease.complete(null);
+        secondStart.join();
+        assertThatThrownBy(() -> close.get(200, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        secondRelease.complete(null);
+        close.join();
+
+        assertThat(completion).isCompletedExceptionally();
+    }
+
+    /** Queues a loop task that waits for {@code release} and exceeds its time slice. The result completes when it starts. */
+    private CompletableFuture<Void> blockBackgroundTasks(CompletableFuture<Void> release) {
+        var started = new CompletableFuture<Void>();
+        Executor blockingExecutor = task -> {
+            started.complete(null);
+            release.join();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+        };
+        client.subscribe(SEGMENT_ID, 0, (offset, data) -> {}, blockingExecutor).close();
+        return started;
     }
 
     private SegmentWriter openWriterWithFullBuffer() throws InterruptedException {
