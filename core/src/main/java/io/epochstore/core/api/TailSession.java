@@ -1,5 +1,7 @@
 package io.epochstore.core.api;
 
+import java.util.concurrent.CompletableFuture;
+
 /** The tail subscriptions of one consumer in one container. Thread-safe; calls take effect in order. */
 public interface TailSession<K> extends AutoCloseable {
     /**
@@ -20,6 +22,9 @@ public interface TailSession<K> extends AutoCloseable {
 
     /** Signals that {@link TailListener#isReady()} has become true again. */
     void resume();
+
+    /** Returns a future that completes when the container has processed all earlier calls, which queue without a limit. */
+    CompletableFuture<Void> whenProcessed();
 
     /** Ends all subscriptions without events. */
     @Override

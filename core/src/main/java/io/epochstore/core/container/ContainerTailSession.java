@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -65,6 +66,11 @@ final class ContainerTailSession<K> implements TailSession<K> {
     @Override
     public void resume() {
         updateSubscriptions(() -> {}, tails -> tails.resume(subscriber));
+    }
+
+    @Override
+    public CompletableFuture<Void> whenProcessed() {
+        return CompletableFuture.runAsync(() -> {}, task -> lifecycle.executeNow(_ -> task.run()));
     }
 
     @Override

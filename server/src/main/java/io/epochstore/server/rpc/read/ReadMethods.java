@@ -16,6 +16,7 @@ public final class ReadMethods {
 
     private final RequestRouter router;
     private final Scheduler scheduler;
+    private final SubscribeLimiter limiter = new SubscribeLimiter();
 
     public ReadMethods(RequestRouter router, Scheduler scheduler) {
         this.router = router;
@@ -27,6 +28,7 @@ public final class ReadMethods {
                 SegmentServiceGrpc.getSubscribeMethod(),
                 call -> new SubscribeFrameHandler(
                         router,
+                        limiter,
                         scheduler.newSerialExecutor(),
                         call.getControl().getMemory().openDeliveryAccount(),
                         call));
@@ -36,8 +38,8 @@ public final class ReadMethods {
 
         ServerCalls.ServerStreamingMethod<ReadRequest, PayloadResponse> read = (request, responses) ->
                 new RangeReadCall(router.restrictToCaller(), scheduler, request, responses).start();
-        ServerCalls.BidiStreamingMethod<SubscribeRequest, PayloadResponse> subscribe =
-                responses -> new SubscribeCall(router.restrictToCaller(), scheduler.newSerialExecutor(), responses);
+        ServerCalls.BidiStreamingMethod<SubscribeRequest, PayloadResponse> subscribe = responses ->
+                new SubscribeCall(router.restrictToCaller(), limiter, scheduler.newSerialExecutor(), responses);
         return List.of(
                 ServerMethodDefinition.create(
                         replaceResponseMarshaller(SegmentServiceGrpc.getReadMethod()),

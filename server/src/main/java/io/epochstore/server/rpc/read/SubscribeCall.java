@@ -2,6 +2,7 @@ package io.epochstore.server.rpc.read;
 
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscriptionStart;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.CallMemory;
@@ -10,14 +11,20 @@ import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
 
 /** Passes the requests of one {@code Subscribe} call to its {@link SubscriptionStream}. */
 final class SubscribeCall implements StreamObserver<SubscribeRequest> {
     private final ResponseStream<PayloadResponse> responses;
     private final SubscriptionStream stream;
+    private final SubscribeLimiter limiter;
 
-    SubscribeCall(RequestRouter router, SerialExecutor retryExecutor, StreamObserver<PayloadResponse> observer) {
-
+    SubscribeCall(
+            RequestRouter router,
+            SubscribeLimiter limiter,
+            SerialExecutor retryExecutor,
+            StreamObserver<PayloadResponse> observer) {
+        this.limiter = limiter;
         CallMemory memory = CallControl.getCurrent().getMemory();
         EvictingBudget.Account sendAccount = memory.openDeliveryAccount();
         responses = new ResponseStream<>(observer, ResponseStream.READY_WHEN_EMPTY);
@@ -28,20 +35,25 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest> {
         responses.requestNext();
     }
 
-    static void applyRequest(SubscribeRequest request, SubscriptionStream stream) {
-        for (SubscriptionStart start : request.getStartsList()) {
-            stream.startSubscription(
-                    start.getSubscriptionId(), start.getSegmentId(), start.getOffset(), start.getLimitOffset());
-        }
-        request.getLimitsList().forEach(limit -> stream.raiseLimit(limit.getSubscriptionId(), limit.getLimitOffset()));
-        request.getCancelledSubscriptionIdsList().forEach(stream::cancelSubscription);
-        stream.flush();
+    /** Returns a future that completes when {@code stream} accepts the next request. */
+    static CompletableFuture<Void> applyRequest(
+            SubscribeRequest request, SubscriptionStream stream, SubscribeLimiter limiter) {
+        return limiter.runRequest(request.getStartsCount() + request.getLimitsCount(), () -> {
+            for (SubscriptionStart start : request.getStartsList()) {
+                stream.startSubscription(
+                        start.getSubscriptionId(), start.getSegmentId(), start.getOffset(), start.getLimitOffset());
+            }
+            request.getLimitsList()
+                    .forEach(limit -> stream.raiseLimit(limit.getSubscriptionId(), limit.getLimitOffset()));
+            request.getCancelledSubscriptionIdsList().forEach(stream::cancelSubscription);
+            return stream.finishRequest();
+        });
     }
 
     @Override
     public void onNext(SubscribeRequest request) {
-        applyRequest(request, stream);
-        responses.runWhenReady(responses::requestNext);
+        Futures.addListener(
+                applyRequest(request, stream, limiter), () -> responses.runWhenReady(responses::requestNext));
     }
 
     @Override

@@ -20,9 +20,15 @@ final class SubscribeFrameHandler implements FrameMethod.Handler {
 
     private final EvictingBudget.Account sendAccount;
     private final SubscriptionStream stream;
+    private final SubscribeLimiter limiter;
 
     SubscribeFrameHandler(
-            RequestRouter router, SerialExecutor retryExecutor, EvictingBudget.Account sendAccount, FrameCall call) {
+            RequestRouter router,
+            SubscribeLimiter limiter,
+            SerialExecutor retryExecutor,
+            EvictingBudget.Account sendAccount,
+            FrameCall call) {
+        this.limiter = limiter;
         this.sendAccount = sendAccount;
         this.stream = new SubscriptionStream(
                 router.restrictToScope(call.getAccess().scope()),
@@ -34,8 +40,7 @@ final class SubscribeFrameHandler implements FrameMethod.Handler {
 
     @Override
     public CompletableFuture<?> onRequest(ByteBuf body) {
-        SubscribeCall.applyRequest(PARSER.parse(new ByteBufInputStream(body)), stream);
-        return CompletableFuture.allOf();
+        return SubscribeCall.applyRequest(PARSER.parse(new ByteBufInputStream(body)), stream, limiter);
     }
 
     @Override

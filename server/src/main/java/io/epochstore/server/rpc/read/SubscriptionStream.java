@@ -15,7 +15,10 @@ import io.epochstore.server.rpc.call.RequestRouter;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,6 +73,10 @@ public final class SubscriptionStream {
     @GuardedBy("this")
     private final Map<Long, Subscription> subscriptions = new HashMap<>();
 
+    /** The sessions for which the current request has queued a call. */
+    @GuardedBy("this")
+    private final Set<TailSession<Subscription>> changedSessions = new LinkedHashSet<>();
+
     /** The data that awaits the client. The rest of {@code sendAccount} is reserved. */
     @GuardedBy("this")
     private long unsentBytes;
@@ -106,7 +113,7 @@ public final class SubscriptionStream {
         this.sink = sink;
     }
 
-    /** Replaces any subscription {@code id}. A refusal is an event, so call {@link #flush} after a request's starts. */
+    /** Replaces any subscription {@code id}. A refusal is an event, which {@link #finishRequest} sends. */
     public synchronized void startSubscription(long id, long segmentId, long offset, long limitOffset) {
         if (closed) {
             return;
@@ -117,6 +124,7 @@ public final class SubscriptionStream {
             chargeSubscription();
             var subscription = new Subscription(id, containerId, getSession(containerId), limitOffset);
             subscriptions.put(id, subscription);
+            changedSessions.add(subscription.session);
             subscription.session.subscribe(subscription, segmentId, offset);
             subscription.session.setLimit(subscription, limitOffset);
         } catch (RequestException failure) {
@@ -130,6 +138,7 @@ public final class SubscriptionStream {
         if (subscription != null && limitOffset > subscription.limitOffset) {
             subscription.limitOffset = limitOffset;
             subscription.session.setLimit(subscription, limitOffset);
+            changedSessions.add(subscription.session);
         }
     }
 
@@ -139,10 +148,20 @@ public final class SubscriptionStream {
         if (subscription != null) {
             subscription.ended = true;
             subscription.session.unsubscribe(subscription);
+            changedSessions.add(subscription.session);
         }
     }
 
-    public synchronized void flush() {
+    /** Returns a future that completes when the containers have processed the request. The next one must wait for it. */
+    public synchronized CompletableFuture<Void> finishRequest() {
+        CompletableFuture<Void> processed = CompletableFuture.allOf(
+                changedSessions.stream().map(TailSession::whenProcessed).toArray(CompletableFuture<?>[]::new));
+        changedSessions.clear();
+        flush();
+        return processed;
+    }
+
+    private synchronized void flush() {
         try {
             sink.flush();
             scheduleWakeup();
