@@ -23,6 +23,9 @@ final class TickReader extends ChannelInboundHandlerAdapter {
     /** Input of this size is worth a wake-up. The kernel grows the receive buffer to hold it. */
     private static final int WAKE_UP_BYTES = 2 << 20;
 
+    /** A peer that keeps the socket full must not occupy the loop. Its remaining input causes a wake-up. */
+    private static final int MAX_READS_PER_TICK = 16;
+
     private static final EpollIoEvent READABLE = () -> EpollIoOps.EPOLLIN;
 
     private final EpollSocketChannel channel;
@@ -58,8 +61,12 @@ final class TickReader extends ChannelInboundHandlerAdapter {
 
     @SuppressWarnings("deprecation") // No other API runs a channel's own read loop, which handles errors and EOF.
     private void readAvailableInput() {
-        for (boolean limitReached = true;
-                limitReached && channel.isActive() && channel.config().isAutoRead(); ) {
+        long maxReadCount = readCount + MAX_READS_PER_TICK;
+        boolean limitReached = true;
+        while (limitReached
+                && readCount < maxReadCount
+                && channel.isActive()
+                && channel.config().isAutoRead()) {
             long previousCount = readCount;
             ((EpollIoHandle) channel.unsafe()).handle(null, READABLE);
             limitReached = readCount - previousCount >= channel.config().getMaxMessagesPerRead();

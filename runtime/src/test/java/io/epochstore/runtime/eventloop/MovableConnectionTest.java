@@ -6,10 +6,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.collect.Iterables;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -73,6 +77,20 @@ class MovableConnectionTest {
 
             echo.connection.execute(() -> echo.channel.config().setAutoRead(true));
             assertThat(echo.peer.getInputStream().read()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void tickEndsAlthoughTheSocketIsNotEmpty() throws IOException {
+        assumeTrue(Epoll.isAvailable());
+        try (var echo = new EchoConnection(new FixedRecvByteBufAllocator(1).maxMessagesPerRead(2))) {
+            echo.deferInput();
+            echo.peer.getOutputStream().write(new byte[1000]);
+            runTick();
+            assertThat(echo.getReceivedBytes()).isBetween(2L, 100L);
+
+            pool.resumeReadingOnArrival();
+            assertThat(echo.peer.getInputStream().readNBytes(1000)).hasSize(1000);
         }
     }
 
@@ -150,9 +168,14 @@ class MovableConnectionTest {
         final MovableConnection connection;
 
         EchoConnection() throws IOException {
+            this(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(16));
+        }
+
+        EchoConnection(RecvByteBufAllocator inputAllocator) throws IOException {
             try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
                 channel = new Bootstrap()
                         .group(pool)
+                        .option(ChannelOption.RECVBUF_ALLOCATOR, inputAllocator)
                         .channelFactory((ChannelFactory<Channel>) EventLoopPool::createSocketChannel)
                         .handler(new ChannelInboundHandlerAdapter() {
                             @Override

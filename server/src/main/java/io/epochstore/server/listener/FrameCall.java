@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +19,21 @@ public final class FrameCall {
     /** The step in which a client's progress is visible. It also bounds the encrypted copy of unsent bytes. */
     private static final int MAX_WRITE_BYTES = 512 << 10;
 
+    /** Below this, frames await the socket's executor without a charge, which takes a node-wide lock. */
+    private static final int MAX_UNCHARGED_BYTES = 16 << 10;
+
     private final FrameSocket socket;
     private final CallControl control;
     private final CallAccess access;
     private final Account responseAccount;
+    private final Account submissionAccount;
     private final Runnable progressListener;
 
     /** Includes the frames that have yet to reach the socket's executor. */
     private final AtomicInteger unsentCount = new AtomicInteger();
+
+    /** The charge that the frames which have yet to reach the socket's executor would have. */
+    private final AtomicLong submittedBytes = new AtomicLong();
 
     private final AtomicReference<@Nullable Runnable> drainAction = new AtomicReference<>();
 
@@ -42,6 +50,7 @@ public final class FrameCall {
         this.control = control;
         this.access = access;
         this.responseAccount = control.getMemory().openResponseAccount();
+        this.submissionAccount = control.getMemory().openResponseAccount();
         this.progressListener = progressListener;
     }
 
@@ -66,7 +75,18 @@ public final class FrameCall {
     /** Sends and releases {@code frame}, of which the caller has charged {@code prechargedBytes} to an account of its own. */
     public void sendFrame(ByteBuf frame, int prechargedBytes) {
         unsentCount.incrementAndGet();
-        socket.execute(() -> queueFrame(frame, prechargedBytes));
+        int chargeBytes = RESPONSE_OVERHEAD_BYTES + frame.readableBytes() - prechargedBytes;
+        if (submittedBytes.addAndGet(chargeBytes) <= MAX_UNCHARGED_BYTES) {
+            socket.execute(() -> queueFrame(frame, chargeBytes));
+        } else if (control.chargeOrAbort(submissionAccount, chargeBytes)) {
+            socket.execute(() -> {
+                submissionAccount.release(chargeBytes);
+                queueFrame(frame, chargeBytes);
+            });
+        } else {
+            // submittedBytes stays above the threshold, so all later frames are refused too.
+            frame.release();
+        }
     }
 
     public boolean isDrained() {
@@ -81,9 +101,13 @@ public final class FrameCall {
         }
     }
 
-    /** Returns the uncovered size of the responses that have had to wait since the socket last accepted everything. */
-    long getChargedBytes() {
-        return responseAccount.getChargedBytes();
+    /** Returns the uncovered size of the responses that await the executor, or have waited since the socket was last drained. */
+    long getBacklogBytes() {
+        return submittedBytes.get() + responseAccount.getChargedBytes();
+    }
+
+    boolean hasSubmittedFrames() {
+        return submittedBytes.get() > 0;
     }
 
     /** Returns whether the socket is full, possibly in the middle of a frame. */
@@ -96,15 +120,16 @@ public final class FrameCall {
         queuedFrames.forEach(ByteBuf::release);
         queuedFrames.clear();
         responseAccount.close();
+        submissionAccount.close();
     }
 
     /** A frame that the socket accepts at once is never charged. */
-    private void queueFrame(ByteBuf frame, int prechargedBytes) {
+    private void queueFrame(ByteBuf frame, int chargeBytes) {
+        submittedBytes.addAndGet(-chargeBytes);
         if (closed) {
             frame.release();
             return;
         }
-        int chargeBytes = RESPONSE_OVERHEAD_BYTES + frame.readableBytes() - prechargedBytes;
         queuedFrames.add(frame);
         writeFrames();
         if (blocked && !closed) {

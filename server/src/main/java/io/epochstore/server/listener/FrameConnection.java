@@ -48,6 +48,11 @@ public final class FrameConnection {
     private static final int BUFFER_OVERHEAD_BYTES = 160;
     private static final int MAX_UNREAD_RESPONSE_BYTES = 256 << 10;
 
+    /** One socket read can hold a million empty frames, which would occupy the event loop for about a second. */
+    private static final int MAX_FRAMES_PER_INTERVAL = 1024;
+
+    private static final Duration THROTTLE_INTERVAL = Duration.ofMillis(10);
+
     /** Four times the interval of a client's keepalives. A silent connection is closed within twice this time. */
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -70,6 +75,9 @@ public final class FrameConnection {
     private boolean keepaliveScheduled;
     private long lastKeepaliveNanos;
     private boolean clientResponsive;
+    private long intervalStartNanos;
+    private int intervalFrameCount;
+    private boolean throttled;
     private boolean paused;
     private boolean closed;
 
@@ -83,6 +91,7 @@ public final class FrameConnection {
         this.gateway = gateway;
         this.methods = methods;
         this.lastKeepaliveNanos = socket.nanoTime();
+        this.intervalStartNanos = lastKeepaliveNanos;
         this.closeTimer = socket.schedule(IDLE_TIMEOUT, this::closeIfIdle);
     }
 
@@ -136,8 +145,26 @@ public final class FrameConnection {
     }
 
     private boolean acceptsRequest() {
-        return handlerReadiness.isDone()
-                && (active == null || active.call.getChargedBytes() < MAX_UNREAD_RESPONSE_BYTES);
+        return !throttled
+                && handlerReadiness.isDone()
+                && (active == null || active.call.getBacklogBytes() < MAX_UNREAD_RESPONSE_BYTES);
+    }
+
+    private void limitFrameRate() {
+        if (++intervalFrameCount < MAX_FRAMES_PER_INTERVAL) {
+            return;
+        }
+        long nowNanos = socket.nanoTime();
+        long delayNanos = Math.max(0, THROTTLE_INTERVAL.toNanos() - (nowNanos - intervalStartNanos));
+        intervalFrameCount = 0;
+        intervalStartNanos = nowNanos + delayNanos;
+        throttled = delayNanos > 0;
+        if (throttled) {
+            var _ = socket.schedule(Duration.ofNanos(delayNanos), () -> {
+                throttled = false;
+                resumeInput();
+            });
+        }
     }
 
     private void resumeInput() {
@@ -175,6 +202,10 @@ public final class FrameConnection {
         if (paused != newPaused) {
             paused = newPaused;
             socket.setReading(!paused);
+        }
+        if (paused && active != null && active.call.hasSubmittedFrames()) {
+            // If the socket accepts those frames at once, no other event resumes the input.
+            socket.execute(this::resumeInput);
         }
         if (paused && !keepaliveScheduled) {
             keepaliveScheduled = true;
@@ -303,6 +334,7 @@ public final class FrameConnection {
 
         @Override
         public void onFrame(FrameType type, ByteBuf body) {
+            limitFrameRate();
             if (type == FrameType.MESSAGE) {
                 deliverRequest(getActiveCall(), body);
             } else if (type == FrameType.KEEPALIVE) {

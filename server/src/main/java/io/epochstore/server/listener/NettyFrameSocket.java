@@ -36,7 +36,7 @@ final class NettyFrameSocket implements FrameSocket {
     private final ClientConnection client;
     private final MovableConnection executor;
 
-    private NettyFrameSocket(Channel channel, EventLoopPool eventLoops) {
+    NettyFrameSocket(Channel channel, EventLoopPool eventLoops) {
         this.channel = channel;
         this.client = channel.pipeline().get(ClientConnection.class);
         this.executor = eventLoops.adoptConnection(channel);
@@ -98,7 +98,8 @@ final class NettyFrameSocket implements FrameSocket {
         }
         write.addListener(result -> {
             if (result.isSuccess()) {
-                onWritten.run();
+                // A listener runs on the loop that started the write, which the channel may have left.
+                execute(onWritten);
             } else {
                 close();
             }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class FrameConnectionTest {
     private static final int OPEN = 1;
@@ -36,6 +37,8 @@ final class FrameConnectionTest {
     private final List<Integer> requestSizes = new ArrayList<>();
     private CompletableFuture<Boolean> readiness = CompletableFuture.completedFuture(true);
     private int responseBytes;
+    private long maxAllocatedBytes;
+    private long chargedResponseBytes;
 
     @BeforeEach
     void registerMetrics() {
@@ -148,6 +151,52 @@ final class FrameConnectionTest {
         assertThat(getChargedBytes("responses")).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void responsesToOneSocketReadAreBounded(boolean socketFull) {
+        FakeFrameSocket socket = openCall();
+        responseBytes = 100_000;
+        socket.setFull(socketFull);
+        ByteBuf requests = Unpooled.buffer();
+        for (int index = 0; index < 100; index++) {
+            requests.writeBytes(encodeRequest(1));
+        }
+
+        socket.receive(requests);
+        socket.setFull(false);
+
+        assertThat(maxAllocatedBytes).isLessThan(400_000);
+        assertThat(socket.getSentTypes()).filteredOn(FrameType.MESSAGE::equals).hasSize(100);
+        assertThat(socket.isReading()).isTrue();
+    }
+
+    @Test
+    void responseIsChargedBeforeItReachesTheSocket() {
+        FakeFrameSocket socket = openCall();
+        responseBytes = 100_000;
+        socket.receive(encodeRequest(1));
+
+        assertThat(chargedResponseBytes).isGreaterThan(100_000);
+        assertThat(getChargedBytes("responses")).isZero();
+    }
+
+    @Test
+    void floodOfEmptyRequestsIsThrottled() {
+        FakeFrameSocket socket = openCall();
+        ByteBuf requests = Unpooled.buffer();
+        for (int index = 0; index < 2000; index++) {
+            requests.writeBytes(encodeRequest(0));
+        }
+
+        socket.receive(requests);
+        assertThat(requestSizes.size()).isLessThanOrEqualTo(1024);
+        assertThat(socket.isReading()).isFalse();
+
+        socket.advanceSeconds(1);
+        assertThat(requestSizes).hasSize(2000);
+        assertThat(socket.isReading()).isTrue();
+    }
+
     @Test
     void unreadKeepalivesDoNotAccumulate() {
         FakeFrameSocket socket = openCall();
@@ -191,6 +240,9 @@ final class FrameConnectionTest {
             requestSizes.add(body.readableBytes());
             if (responseBytes > 0) {
                 call.sendFrame(call.allocateResponse(responseBytes).writeZero(responseBytes), 0);
+                maxAllocatedBytes =
+                        Math.max(maxAllocatedBytes, sockets.getLast().getAllocatedBytes());
+                chargedResponseBytes = getChargedBytes("responses");
             }
             return readiness;
         }));
