@@ -35,6 +35,7 @@ public final class LocalCluster implements AutoCloseable {
     private final LocalZooKeeper zooKeeper;
     private final List<ChildProcess> emulators;
     private final String storeUri;
+    private final String logUri;
     private final List<LocalNode> nodes;
     private volatile String nodeStoreUri;
     private volatile List<String> nodeOptions = List.of();
@@ -46,7 +47,6 @@ public final class LocalCluster implements AutoCloseable {
         this.cores = cores;
         zooKeeper = new LocalZooKeeper(
                 spec.directory().resolve("zookeeper"), arguments -> launchTool(addListenerArguments(arguments)));
-        String logUri;
         switch (spec.store()) {
             case StoreSpec.Emulated emulated -> {
                 int chunkBucketCount = emulated.chunkBucketCount();
@@ -67,7 +67,7 @@ public final class LocalCluster implements AutoCloseable {
         if (!logUri.isEmpty()) {
             format.addAll(List.of("--log-store", logUri));
         }
-        launchTool(format).awaitSuccess();
+        runCommand(format);
         nodeStoreUri = storeUri;
         Partition partition = new Partition();
         nodes = IntStream.range(0, spec.nodeCount())
@@ -116,6 +116,11 @@ public final class LocalCluster implements AutoCloseable {
         runOnEachNode(LocalNode::kill);
     }
 
+    /** Runs the {@code epochstore} command {@code arguments}, and blocks until it has succeeded. */
+    public void runCommand(List<String> arguments) {
+        launchTool(arguments).awaitSuccess();
+    }
+
     public List<LocalNode> getNodes() {
         return nodes;
     }
@@ -140,6 +145,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the value of the nodes' {@code --store} option. */
     public String getStoreUri() {
         return storeUri;
+    }
+
+    /** Returns the comma-separated URIs of the format buckets and of the log buckets that {@code format} added. */
+    public String getBucketUris() {
+        return logUri.isEmpty() ? storeUri : storeUri + "," + logUri;
     }
 
     /** Makes the nodes that start from now on reach the same store through {@code uri}, such as that of a proxy. */

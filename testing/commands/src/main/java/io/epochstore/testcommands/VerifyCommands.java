@@ -5,6 +5,7 @@ import io.epochstore.verifier.history.HistoryFile;
 import io.epochstore.verifier.recorder.FinalReader;
 import io.epochstore.verifier.recorder.Recorder;
 import io.epochstore.verifier.scenario.BackpressureScenario;
+import io.epochstore.verifier.scenario.BucketScenario;
 import io.epochstore.verifier.scenario.FaultScenario;
 import io.epochstore.verifier.scenario.RetentionScenario;
 import io.epochstore.verifier.scenario.ZombieScenario;
@@ -93,6 +94,30 @@ final class VerifyCommands {
                 check);
     }
 
+    @Command(
+            name = "buckets",
+            description = "Check a local cluster whose buckets also fail in turn, and which loses a log bucket.")
+    int runBuckets(
+            @Mixin DirectoryOption directory,
+            @Mixin LoadOptions load,
+            @Mixin CheckOptions check,
+            @Option(
+                            names = "--log-buckets",
+                            defaultValue = "3",
+                            paramLabel = "N",
+                            description = "0, 1 or 3. Only one of 3 is lost.")
+                    int logBucketCount)
+            throws IOException, InterruptedException, ExecutionException {
+        return checkHistory(
+                BucketScenario.recordHistory(
+                        directory.path,
+                        load.seed.value,
+                        load.segmentCount,
+                        logBucketCount,
+                        Duration.ofSeconds(load.seconds)),
+                check);
+    }
+
     @Command(name = "zombie", description = "Check a local cluster whose owner is paused for 30 s during its uploads.")
     int runZombie(
             @Mixin DirectoryOption directory,
@@ -103,9 +128,13 @@ final class VerifyCommands {
                             paramLabel = "URI",
                             description = "An empty location with an HTTP endpoint, instead of the emulator.")
                     @Nullable
-                    String storeUri)
+                    String storeUri,
+            @Option(names = "--log-buckets", defaultValue = "0", paramLabel = "N", description = "0, 1 or 3.")
+                    int logBucketCount)
             throws IOException, InterruptedException, ExecutionException {
-        return checkHistory(ZombieScenario.recordHistory(directory.path, seed.value, storeUri, this::printLine), check);
+        return checkHistory(
+                ZombieScenario.recordHistory(directory.path, seed.value, storeUri, logBucketCount, this::printLine),
+                check);
     }
 
     @Command(

@@ -15,6 +15,12 @@ public enum FaultKind {
     STORE_LATE_WRITES,
     STORE_SHORT_READS,
     STORE_CORRUPT_READS,
+    BUCKET_ERRORS,
+    BUCKET_UNREACHABLE,
+    BUCKET_LATE_REQUESTS,
+    BUCKET_SLOWDOWN,
+    /** The permanent loss of a log bucket, while all nodes are killed and restarted. */
+    LOG_BUCKET_LOSS,
     /** A pause during which the node loses all containers. It owns none until it is restarted for the read-back. */
     ZOMBIE_PAUSE,
     NODE_CLOCK_STEP,

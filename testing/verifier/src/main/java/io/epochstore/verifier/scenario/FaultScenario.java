@@ -1,5 +1,6 @@
 package io.epochstore.verifier.scenario;
 
+import com.google.common.collect.Iterators;
 import io.epochstore.client.AdminClient;
 import io.epochstore.emulator.control.EmulatorClient;
 import io.epochstore.emulator.control.FaultAction;
@@ -12,11 +13,13 @@ import io.epochstore.localcluster.LocalZooKeeper;
 import io.epochstore.verifier.history.FaultKind;
 import io.epochstore.verifier.history.HistoryFile;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
@@ -25,8 +28,8 @@ import java.util.random.RandomGenerator;
 
 /** Records a workload while node, coordination and store faults overlap with each other and with maintenance. */
 public final class FaultScenario {
-    private static final int CLUSTER_SIZE = 3;
-    private static final int CONTAINER_COUNT = 4;
+    static final int CLUSTER_SIZE = 3;
+    static final int CONTAINER_COUNT = 4;
     /** Each group injects one fault at a time, in shuffled rounds. */
     private static final List<List<FaultKind>> FAULT_GROUPS = List.of(
             List.of(FaultKind.KILL, FaultKind.PAUSE, FaultKind.PARTITION, FaultKind.RESTART),
@@ -39,36 +42,46 @@ public final class FaultScenario {
                     FaultKind.ZOOKEEPER_DATA_LOSS),
             List.copyOf(EnumSet.range(FaultKind.STORE_ERRORS, FaultKind.STORE_CORRUPT_READS)));
 
+    /** With several buckets, these faults affect all nodes, and one bucket after another. */
+    private static final List<FaultKind> BUCKET_FAULTS =
+            List.copyOf(EnumSet.range(FaultKind.BUCKET_ERRORS, FaultKind.BUCKET_SLOWDOWN));
+
     private final LocalCluster cluster;
-    private final EmulatorClient emulator;
+    private final Iterator<URI> storeFaultEndpoints;
+    private final Iterator<URI> bucketFaultEndpoints;
     private final AdminClient admin;
     private final HistoryFile history;
 
-    private FaultScenario(LocalCluster cluster, EmulatorClient emulator, AdminClient admin, HistoryFile history) {
+    private FaultScenario(LocalCluster cluster, AdminClient admin, HistoryFile history) {
         this.cluster = cluster;
-        this.emulator = emulator;
+        this.storeFaultEndpoints = Iterators.cycle(cluster.getEmulatorEndpoints());
+        this.bucketFaultEndpoints =
+                Iterators.cycle(cluster.getEmulatorEndpoints().reversed());
         this.admin = admin;
         this.history = history;
     }
 
-    /** Runs the scenario with its files in {@code directory}, and returns the path of the history. */
+    /** Runs the scenario on one bucket with its files in {@code directory}, and returns the path of the history. */
     public static Path recordHistory(Path directory, long seed, int segmentCount, Duration duration)
             throws IOException, InterruptedException, ExecutionException {
-        try (var cluster = new ScenarioCluster(directory, ScenarioCluster.EMULATOR, CLUSTER_SIZE, CONTAINER_COUNT);
-                var emulator = new EmulatorClient(
-                        cluster.processes.getEmulatorEndpoint().orElseThrow())) {
-            return cluster.recordHistory(
-                    seed,
-                    segmentCount,
-                    (client, history) -> new FaultScenario(cluster.processes, emulator, client.getAdmin(), history)
-                            .injectFaults(seed, duration));
+        try (var cluster = new ScenarioCluster(directory, ScenarioCluster.EMULATOR, CLUSTER_SIZE, CONTAINER_COUNT)) {
+            return cluster.recordHistory(seed, segmentCount, createSteps(cluster, seed, duration));
         }
+    }
+
+    static ScenarioCluster.Steps createSteps(ScenarioCluster cluster, long seed, Duration duration) {
+        return (client, history) ->
+                new FaultScenario(cluster.processes, client.getAdmin(), history).injectFaults(seed, duration);
     }
 
     private void injectFaults(long seed, Duration duration) throws InterruptedException, ExecutionException {
         long endMicros = history.getTimeMicros() + TimeUnit.MICROSECONDS.convert(duration);
-        Tasks.runForEach(FAULT_GROUPS, FAULT_GROUPS.size(), group -> {
-            var random = new SplittableRandom(seed * FAULT_GROUPS.size() + FAULT_GROUPS.indexOf(group));
+        List<List<FaultKind>> groups = new ArrayList<>(FAULT_GROUPS);
+        if (cluster.getEmulatorEndpoints().size() > 1) {
+            groups.add(BUCKET_FAULTS);
+        }
+        Tasks.runForEach(groups, groups.size(), group -> {
+            var random = new SplittableRandom(seed * groups.size() + groups.indexOf(group));
             List<FaultKind> round = new ArrayList<>();
             while (history.getTimeMicros() < endMicros) {
                 if (round.isEmpty()) {
@@ -119,6 +132,10 @@ public final class FaultScenario {
                                 .withKeyPattern("/E\\d")
                                 .withFraction(0.02),
                         duration);
+            case BUCKET_ERRORS -> failNextBucket(new FaultAction.Fail(500), duration);
+            case BUCKET_UNREACHABLE -> failNextBucket(new FaultAction.Drop(), duration);
+            case BUCKET_LATE_REQUESTS -> failNextBucket(new FaultAction.Hold(), duration);
+            case BUCKET_SLOWDOWN -> failNextBucket(new FaultAction.SlowDown(20), duration);
             default -> throw new IllegalArgumentException(kind + " belongs to another scenario");
         }
     }
@@ -147,9 +164,19 @@ public final class FaultScenario {
     }
 
     private void applyRule(FaultRule rule, Duration duration) throws InterruptedException {
-        long faultId = emulator.addFault(rule);
-        Thread.sleep(duration);
-        emulator.removeFault(faultId);
+        applyRule(storeFaultEndpoints.next(), rule, duration);
+    }
+
+    private static void applyRule(URI endpoint, FaultRule rule, Duration duration) throws InterruptedException {
+        try (var emulator = new EmulatorClient(endpoint)) {
+            long faultId = emulator.addFault(rule);
+            Thread.sleep(duration);
+            emulator.removeFault(faultId);
+        }
+    }
+
+    private void failNextBucket(FaultAction action, Duration duration) throws InterruptedException {
+        applyRule(bucketFaultEndpoints.next(), FaultRule.of(action), duration);
     }
 
     private static void applyFault(Runnable injection, Duration duration, Runnable recovery)

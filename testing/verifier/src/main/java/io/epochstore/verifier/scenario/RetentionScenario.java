@@ -106,7 +106,7 @@ public final class RetentionScenario {
         history.addFault(FaultKind.CLUSTER_SUSPENSION, node.getAddress(), startMicros);
         Thread.sleep(EPOCH_END_DELAY);
         node.kill();
-        proxy.unblockRequests();
+        proxy.unblockRequests("journal");
         proxy.setResponseDelay(Duration.ZERO);
         nodeClocks.setWallClockError(Duration.ZERO);
         node.start();

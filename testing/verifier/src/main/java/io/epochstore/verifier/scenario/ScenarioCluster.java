@@ -2,7 +2,9 @@ package io.epochstore.verifier.scenario;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.harness.admin.PermanentSeals;
@@ -24,10 +26,15 @@ import io.epochstore.verifier.recorder.Recorder;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -40,7 +47,8 @@ final class ScenarioCluster implements AutoCloseable {
     final LocalCluster processes;
     private final Path historyPath;
     private final S3Stores stores;
-    private final ObjectStore store;
+    /** By bucket index, without the replaced buckets. */
+    private final NavigableMap<Integer, ObjectStore> buckets = new ConcurrentSkipListMap<>();
 
     /** What a scenario does while the workload is recorded. The calls of {@code client} are not recorded. */
     interface Steps {
@@ -57,11 +65,11 @@ final class ScenarioCluster implements AutoCloseable {
             System.setProperty("aws.secretAccessKey", LocalCluster.EMULATOR_CREDENTIAL);
         }
         stores = S3Stores.open(
-                StoreUri.parseList(processes.getStoreUri()),
+                StoreUri.parseList(processes.getBucketUris()),
                 SystemEnvironment.create(),
                 ByteBufAllocator.DEFAULT,
                 "verifier");
-        store = stores.getRetryingStore();
+        stores.getRetryingBuckets().forEach(bucket -> buckets.put(buckets.size(), bucket));
     }
 
     static URI parseEndpoint(String storeUri) {
@@ -116,11 +124,54 @@ final class ScenarioCluster implements AutoCloseable {
         return client;
     }
 
+    /** Creates an empty bucket on each emulator of {@code endpoints}, and passes their URIs to {@code bucket <arguments>}. */
+    void addBuckets(List<URI> endpoints, String... arguments) throws InterruptedException, ExecutionException {
+        List<String> command = new ArrayList<>(Lists.asList("bucket", arguments));
+        command.addAll(List.of("--store", processes.getStoreUri()));
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            for (URI endpoint : endpoints) {
+                int index = buckets.lastKey() + 1;
+                HttpRequest creation = HttpRequest.newBuilder(endpoint.resolve("/added-" + index))
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .PUT(HttpRequest.BodyPublishers.noBody())
+                        .build();
+                http.sendAsync(creation, HttpResponse.BodyHandlers.discarding()).get();
+                String uri = "s3://added-%s/%s?endpoint=%s".formatted(index, formatKeyPrefix(index), endpoint);
+                buckets.put(index, stores.openBucket(uri));
+                command.add(uri);
+            }
+        }
+        processes.runCommand(command);
+    }
+
+    /** Returns the prefix of all keys in the added bucket {@code index}, by which a fault rule can select it. */
+    static String formatKeyPrefix(int index) {
+        return "prefix-" + index;
+    }
+
+    void replaceLogBucket(int index, URI endpoint) throws InterruptedException, ExecutionException {
+        addBuckets(List.of(endpoint), "replace", Integer.toString(index));
+        buckets.remove(index);
+    }
+
+    void deleteAllObjects(int bucketIndex) {
+        ObjectStore bucket = requireNonNull(buckets.get(bucketIndex));
+        for (List<String> keys = listKeys(bucket); !keys.isEmpty(); keys = listKeys(bucket)) {
+            Lists.partition(keys, 1000).forEach(bucket::delete);
+        }
+    }
+
     List<String> listKeys() {
+        return buckets.values().stream()
+                .flatMap(bucket -> listKeys(bucket).stream())
+                .toList();
+    }
+
+    private static List<String> listKeys(ObjectStore bucket) {
         List<String> keys = new ArrayList<>();
         String cursor = null;
         do {
-            ListPage page = store.list("", cursor);
+            ListPage page = bucket.list("", cursor);
             page.objects().forEach(object -> keys.add(object.key()));
             cursor = page.nextCursor();
         } while (cursor != null);

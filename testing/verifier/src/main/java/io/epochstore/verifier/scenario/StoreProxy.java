@@ -35,6 +35,9 @@ import java.util.regex.Pattern;
  * their bodies, as if the sender were paused at that byte. Each connection carries one request. Thread-safe.
  */
 final class StoreProxy implements AutoCloseable {
+    /** The prefix of every node id. */
+    static final String ALL_NODES = "node-";
+
     static final int CREATED_STATUS = 200;
     private static final int EXISTS_STATUS = 412;
     private static final int STATUS_PREFIX_BYTES = "HTTP/1.1 200".length();
@@ -75,8 +78,8 @@ final class StoreProxy implements AutoCloseable {
         nodeIdByBlockedPath.put(path, nodeId);
     }
 
-    void unblockRequests() {
-        nodeIdByBlockedPath.clear();
+    void unblockRequests(String path) {
+        nodeIdByBlockedPath.remove(path);
     }
 
     /** Adds {@code error} to the Date header of later responses. */

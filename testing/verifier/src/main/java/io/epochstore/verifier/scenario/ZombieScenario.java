@@ -1,5 +1,6 @@
 package io.epochstore.verifier.scenario;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstore.verifier.scenario.ScenarioCluster.awaitStep;
 
@@ -12,6 +13,7 @@ import io.epochstore.verifier.history.FaultKind;
 import io.epochstore.verifier.history.HistoryFile;
 import io.epochstore.verifier.history.Payload;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,43 +37,56 @@ public final class ZombieScenario {
     private static final Duration ISOLATION_AFTER_PAUSE = Duration.ofSeconds(10);
     /** A checkpoint puts so few bytes into a pack, so only compaction can write a segment chunk of them. */
     private static final Payload SMALL_PAYLOAD = new Payload(1, 1000 * Payload.WORD_BYTES);
+    /** One of three log buckets is down during the failover, so that it accepts the fenced owner's PUTs. */
+    private static final String UNSEALED_BUCKET_PATH = ScenarioCluster.formatKeyPrefix(1);
 
     private final ScenarioCluster cluster;
     private final StoreProxy proxy;
     private final EpochstoreClient client;
     private final HistoryFile history;
     private final Consumer<String> progress;
+    private final int logCopyCount;
 
     private ZombieScenario(
             ScenarioCluster cluster,
             StoreProxy proxy,
             EpochstoreClient client,
             HistoryFile history,
-            Consumer<String> progress) {
+            Consumer<String> progress,
+            int logCopyCount) {
         this.cluster = cluster;
         this.proxy = proxy;
         this.client = client;
         this.history = history;
         this.progress = progress;
+        this.logCopyCount = logCopyCount;
     }
 
     /**
      * Runs the scenario with its files in {@code directory}, and returns the path of the history.
      *
      * @param storeUri an empty location with an HTTP endpoint, or null for the emulator
+     * @param logBucketCount 0, or with the emulator also 1 or 3
      */
-    public static Path recordHistory(Path directory, long seed, @Nullable String storeUri, Consumer<String> progress)
+    public static Path recordHistory(
+            Path directory, long seed, @Nullable String storeUri, int logBucketCount, Consumer<String> progress)
             throws IOException, InterruptedException, ExecutionException {
         if (storeUri != null) {
+            checkArgument(logBucketCount == 0, "log buckets require the emulator, but the store is %s", storeUri);
             ScenarioCluster.parseEndpoint(storeUri);
         }
         StoreSpec store = storeUri == null ? ScenarioCluster.EMULATOR : new StoreSpec.External(storeUri);
         try (var cluster = new ScenarioCluster(directory, store, CLUSTER_SIZE, 1);
                 StoreProxy proxy = cluster.startStoreProxy()) {
+            int logCopyCount = Math.max(1, logBucketCount);
+            if (logBucketCount > 0) {
+                cluster.addBuckets(Collections.nCopies(logCopyCount, URI.create(proxy.getEndpoint())), "add", "--log");
+            }
             return cluster.recordHistory(
                     seed,
                     SEGMENT_COUNT,
-                    (client, history) -> new ZombieScenario(cluster, proxy, client, history, progress).runSteps());
+                    (client, history) ->
+                            new ZombieScenario(cluster, proxy, client, history, progress, logCopyCount).runSteps());
         }
     }
 
@@ -79,6 +94,9 @@ public final class ZombieScenario {
         awaitStep("the first appends", () -> getMaxSegmentLength() > 500_000);
         LocalNode zombie = findOwner();
         stallUploads(zombie);
+        if (logCopyCount > 1) {
+            proxy.blockRequests(StoreProxy.ALL_NODES, UNSEALED_BUCKET_PATH);
+        }
         zombie.pause();
         long startMicros = history.getTimeMicros();
         // The owner must be stopped by the seal itself, not by an earlier message that it has a successor.
@@ -96,7 +114,7 @@ public final class ZombieScenario {
         }
         progress.accept("resumed %s after %s".formatted(zombie.getId(), pause));
         Thread.sleep(ISOLATION_AFTER_PAUSE);
-        proxy.unblockRequests();
+        proxy.unblockRequests("epoch");
         zombie.reconnectToPeers();
         awaitDeletion(awaitCreatedKeys());
     }
@@ -116,7 +134,7 @@ public final class ZombieScenario {
         awaitStalledUploads("pack", 1);
         proxy.stallUploads(owner.getId(), "log");
         // The seal takes the first slot, so the others lie above it.
-        awaitStalledUploads("log", 3);
+        awaitStalledUploads("log", 3 * logCopyCount);
     }
 
     private void awaitStalledUploads(String kind, int count) throws InterruptedException {
@@ -130,6 +148,8 @@ public final class ZombieScenario {
 
     private void moveContainerTwice(LocalNode zombie) throws InterruptedException, ExecutionException {
         awaitStep("the failover", () -> !findOwner().equals(zombie));
+        awaitStep("the successor's first answer", () -> getMaxSegmentLength() > 0);
+        proxy.unblockRequests(UNSEALED_BUCKET_PATH);
         client.getAdmin().collectContainer(CONTAINER_ID).get();
         List<LocalNode> targets = new ArrayList<>(cluster.processes.getNodes());
         targets.removeAll(List.of(zombie, findOwner()));
