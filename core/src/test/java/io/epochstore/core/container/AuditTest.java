@@ -6,12 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.AuditStatus;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.maintenance.gc.GcSettings;
+import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.objectstore.scheduler.SchedulerSettings;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,6 +94,91 @@ class AuditTest {
                     .contains("c3/epoch/E1", "c3/epoch/E2");
             assertThat(cluster.readAll(second, writer)).isEqualTo("data");
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void auditDeletesOrphansInFormatLogAndAddedBuckets(boolean requested) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(/* formatBucketCount= */ 2, /* logBucketCount= */ 3);
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "data"));
+            cluster.await(container.compactNow());
+            cluster.await(container.collectNow());
+            buckets.addChunkBucket();
+            cluster.sleepMillis(60_000);
+            List<String> orphans = Stream.of(
+                            IntStream.range(0, 8).mapToObj(serial -> "c3/E1/segment/900/O0-" + serial),
+                            IntStream.of(0, 1, 5).mapToObj(bucket -> "c3/E1/segment/900/O0-0.b" + bucket),
+                            IntStream.of(2, 3, 4).mapToObj(bucket -> "c3/E1/log/O0.b" + bucket))
+                    .flatMap(keys -> keys)
+                    .toList();
+            assertThat(cluster.findKeys("")).doesNotContainAnyElementsOf(orphans);
+            addObjects(cluster, orphans);
+
+            if (requested) {
+                cluster.await(container.auditNow(0));
+            } else {
+                // A step of the rotation lists two pages, and each of the six buckets has at least one.
+                cluster.sleepMillis(
+                        4 * GcSettings.DEFAULT.auditRotationInterval().toMillis());
+            }
+
+            assertThat(cluster.findKeys("")).doesNotContainAnyElementsOf(orphans);
+            assertThat(cluster.readAll(container, writer)).isEqualTo("data");
+        });
+    }
+
+    @Test
+    void stalledListingsHoldAtMostAThirdOfTheConnectionsOfANode() {
+        int containerCount = TestCluster.CLUSTER.containerCount();
+        int epochCount = 8;
+        int maxConnections = 48;
+        ContainerConfig defaults = ContainerConfig.DEFAULT;
+        var config = new ContainerConfig(
+                defaults.memory(),
+                defaults.commit(),
+                defaults.checkpoint(),
+                defaults.table(),
+                defaults.read(),
+                defaults.compaction(),
+                defaults.gc(),
+                defaults.journalRecordsPerEpoch(),
+                new SchedulerSettings(maxConnections, null));
+        runScenario(
+                config,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Map<Integer, Container> containers = new TreeMap<>();
+                    for (int index = 0; index < epochCount * containerCount; index++) {
+                        Container container = cluster.createContainer("a", index % containerCount);
+                        Optional.ofNullable(containers.put(index % containerCount, container))
+                                .ifPresent(Container::close);
+                        cluster.await(container.open(TakeoverHint.NONE));
+                    }
+                    var release = new CompletableFuture<Void>();
+                    cluster.injectFault(request -> request.operation() == Operation.LIST, new StoreFault.Hold(release));
+                    long initialListCount = cluster.store.getRequestCount(Operation.LIST);
+
+                    // An audit that omits the first epoch lists the other seven concurrently.
+                    List<CompletableFuture<Void>> audits = containers.values().stream()
+                            .map(container -> container.auditNow(2))
+                            .toList();
+                    cluster.sleepMillis(2000);
+
+                    assertThat(cluster.store.getRequestCount(Operation.LIST) - initialListCount)
+                            .isEqualTo(maxConnections / 3);
+                    for (Container container : containers.values()) {
+                        assertThat(cluster.append(
+                                        container,
+                                        cluster.createSegment(container, "truck")
+                                                .newAppend(1, "data")))
+                                .isZero();
+                    }
+                    release.complete(null);
+                    audits.forEach(cluster::await);
+                });
     }
 
     @Test

@@ -146,7 +146,7 @@ public final class SimulatedBuckets {
                     1,
                     List.of(logBuckets.contains(lostBucket) ? lostBucket : choices.drawElement(logBuckets)));
         } else if (hasRoom && choices.drawOneIn(5 * STEPS_PER_CHANGE)) {
-            addBuckets(Role.CHUNK, 1, List.of());
+            addChunkBucket();
         }
         for (int index : latestRecord.listInUse()) {
             if (latestRecord.getState(index) == State.RETIRING && choices.drawOneIn(3) && !isNeeded(index, run)) {
@@ -169,6 +169,10 @@ public final class SimulatedBuckets {
     /** Ends the outage of a log bucket. Until then, the cluster must work as if that bucket were lost. */
     public void restoreBucket() {
         lostBucket = NO_BUCKET;
+    }
+
+    public void addChunkBucket() {
+        addBuckets(Role.CHUNK, 1, List.of());
     }
 
     /** A bucket's URI is its index. */
