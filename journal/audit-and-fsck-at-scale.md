@@ -32,6 +32,20 @@ On real processes (four shared cores of an overloaded machine, with the emulator
 second. `fsck` used 0.2 ms of CPU for each, and the emulator 0.45 ms. The simulated rate therefore needs about three free cores, and is not confirmed. That run
 read 16 KiB for each footer; a segment chunk's now takes 512 bytes. A later run of 30 s, start-up included, checked only 34,000 on the same busy machine.
 
+Blaming the CPU was a wrong guess. The emulator serves history in 110 ms, against 26 ms in the simulation, and a command's only session could hold 354 of
+the store scheduler's 472 connections. That allows 3,100 footers a second. Without that limit, 64 reads in each of 16 containers would allow 9,000, or
+7,000 with the listing; both figures are computed. `fsck` now has 192 reads in each container and a connection for each, and `--max-connections` lowers that.
+
+Alternating runs over 480,000 chunks in 16 containers (shared machine, load 53 to 80, 12 cores together with the emulator):
+
+| Connections | Result of each run | Footers a second after warmup | With the listing, at 29,000 to 30,000 keys a second |
+|---|---|---|---|
+| 354 | Stopped after 22 s; only one of three had reported its first 36,900 footers | Not measured | |
+| 3,072 | 48.5, 59.6 and 54.4 s, start-up included | 22,100, 15,300 and 17,300 | 12,700, 10,000 and 10,900 |
+
+A week needs 11,250 a second for 6.8 billion objects, which one run of three reached, and 5,000 for the 3 billion that compaction now allows. An object takes
+0.2 to 0.24 ms of CPU, compilation included. The command uses neither the node's carrier pool nor its JVM options, so those were left alone.
+
 Resuming by container was not enough, because the hottest takes a day. A checkpoint holds the findings together with the position, so a resumed
 report equals an uninterrupted one. The command also stopped keeping all segments for its report, which would have been 29 million.
 

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
-import io.epochstore.runtime.SystemEnvironment;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,11 +21,7 @@ class BucketEndToEndTest {
         String input =
                 Files.writeString(directory.resolve("input"), "0123456789").toString();
         try (RunningCluster cluster = RunningCluster.start(directory, 1);
-                S3Stores stores = S3Stores.open(
-                        StoreUri.parseList(cluster.processes().getStoreUri()),
-                        SystemEnvironment.create(),
-                        ByteBufAllocator.DEFAULT,
-                        "test")) {
+                S3Stores stores = cluster.openStores()) {
             String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
             StoreUri root = StoreUri.parse(cluster.processes().getStoreUri());
             String store = "--store=" + root;

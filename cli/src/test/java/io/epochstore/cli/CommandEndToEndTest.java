@@ -15,11 +15,8 @@ import io.epochstore.client.SegmentInfo;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.s3.S3Stores;
-import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
-import io.epochstore.runtime.SystemEnvironment;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -374,11 +371,7 @@ class CommandEndToEndTest {
     /** The stub returns the cluster record for every key, and denies access to the bucket's settings. */
     private static CommandResult runNodeOnStubStore(int putStatusCode) throws IOException {
         byte[] clusterRecord;
-        try (S3Stores stores = S3Stores.open(
-                StoreUri.parseList(cluster.processes().getStoreUri()),
-                SystemEnvironment.create(),
-                ByteBufAllocator.DEFAULT,
-                "test")) {
+        try (S3Stores stores = cluster.openStores()) {
             clusterRecord = stores.getStore()
                     .readBytes(ClusterRecord.KEY, ByteRange.all())
                     .orElseThrow();

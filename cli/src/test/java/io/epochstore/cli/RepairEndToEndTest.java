@@ -7,9 +7,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.objectstore.s3.S3Stores;
-import io.epochstore.objectstore.s3.StoreUri;
-import io.epochstore.runtime.SystemEnvironment;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -28,11 +25,7 @@ class RepairEndToEndTest {
         String input =
                 Files.writeString(directory.resolve("input"), "0123456789").toString();
         try (RunningCluster cluster = RunningCluster.start(directory, 1);
-                S3Stores stores = S3Stores.open(
-                        StoreUri.parseList(cluster.processes().getStoreUri()),
-                        SystemEnvironment.create(),
-                        ByteBufAllocator.DEFAULT,
-                        "test")) {
+                S3Stores stores = cluster.openStores()) {
             String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
             String store = "--store=" + cluster.processes().getStoreUri();
             runCommand(0, "segment", "create", "truck", server);
@@ -69,10 +62,12 @@ class RepairEndToEndTest {
                     "fsck",
                     "--container=" + firstId + "-" + (firstId + 1),
                     "--state-file=" + stateFile,
+                    "--max-connections=1",
                     store);
             assertThat(stateFile).doesNotExist();
         }
         runCommand(ExitCodes.INVALID_INPUT, "fsck", "--container=2-4", store);
+        runCommand(ExitCodes.INVALID_INPUT, "fsck", "--max-connections=0", store);
         Files.writeString(stateFile, "notes");
         runCommand(ExitCodes.INVALID_INPUT, "fsck", "--state-file=" + stateFile, store);
         assertThat(stateFile).hasContent("notes");

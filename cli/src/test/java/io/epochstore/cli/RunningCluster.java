@@ -9,8 +9,12 @@ import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.localcluster.LocalNode;
 import io.epochstore.localcluster.StoreSpec;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.NodeDescription;
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.buffer.ByteBufAllocator;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +46,14 @@ record RunningCluster(LocalCluster processes, EpochstoreClient client) implement
         byte[] bytes = new byte[length];
         new Random(length).nextBytes(bytes);
         return bytes;
+    }
+
+    S3Stores openStores() {
+        return S3Stores.open(
+                StoreUri.parseList(processes.getStoreUri()),
+                SystemEnvironment.create(),
+                ByteBufAllocator.DEFAULT,
+                "test");
     }
 
     void waitUntilHealthy() throws InterruptedException {

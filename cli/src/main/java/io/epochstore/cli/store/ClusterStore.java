@@ -12,6 +12,7 @@ import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.protocol.Routing;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
@@ -37,8 +38,12 @@ record ClusterStore(
         implements AutoCloseable {
     private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(10);
 
-    /** Connects to the store, reads its cluster record and verifies its added buckets. */
     static ClusterStore open(StoreOption option, String clientName) {
+        return open(option, clientName, StoreSession.DEFAULT_STANDALONE_CONNECTIONS);
+    }
+
+    /** Connects to the store, reads its cluster record and verifies its added buckets. */
+    static ClusterStore open(StoreOption option, String clientName, int maxConnectionsPerBucket) {
         Environment environment = SystemEnvironment.create();
         S3Stores stores = S3Stores.open(option.parseUris(), environment, ByteBufAllocator.DEFAULT, clientName);
         try {
@@ -48,7 +53,13 @@ record ClusterStore(
             List<Integer> unusable = buckets.findUnusableBuckets(VERIFICATION_TIMEOUT);
             unusable.forEach(index -> LoggerFactory.getLogger(ClusterStore.class)
                     .warn("Continuing without bucket {}, whose objects are neither read nor listed", index));
-            return new ClusterStore(stores, buckets.openRetryingStore(), buckets, unusable, cluster, environment);
+            return new ClusterStore(
+                    stores,
+                    buckets.openRetryingStore(maxConnectionsPerBucket),
+                    buckets,
+                    unusable,
+                    cluster,
+                    environment);
         } catch (RuntimeException failure) {
             stores.close();
             throw failure;

@@ -62,6 +62,12 @@ public final class FsckCommand implements Callable<Integer> {
                     "Save the progress in this file, and resume from it if it exists. A finished check deletes it.")
     private @Nullable Path statePath;
 
+    @Option(
+            names = "--max-connections",
+            paramLabel = "N",
+            description = "The most concurrent requests to each bucket. Lower it to limit the load on the store.")
+    private int maxConnections = Fsck.MAX_CONCURRENT_REQUESTS;
+
     @Option(names = "--json", description = "Print the report as JSON.")
     private boolean json;
 
@@ -87,7 +93,12 @@ public final class FsckCommand implements Callable<Integer> {
     }
 
     private FsckReport checkStore(FsckOptions options) throws IOException {
-        try (ClusterStore source = ClusterStore.open(store, "fsck")) {
+        checkArgument(
+                maxConnections >= 1 && maxConnections <= Fsck.MAX_CONCURRENT_REQUESTS,
+                "--max-connections %s is not between 1 and %s",
+                maxConnections,
+                Fsck.MAX_CONCURRENT_REQUESTS);
+        try (ClusterStore source = ClusterStore.open(store, "fsck", maxConnections)) {
             List<Integer> containerIds = selectContainers(source.cluster().containerCount());
             var fsck = new Fsck(source.objects(), source.buckets(), source.cluster(), source.environment(), options);
             Supplier<String> progress = () -> formatProgress(fsck.getProgress(), containerIds.size());

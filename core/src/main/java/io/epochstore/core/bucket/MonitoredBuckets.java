@@ -113,10 +113,18 @@ public final class MonitoredBuckets implements BucketDirectory {
 
     /** Like {@link #getStore}, with bounded retries. Each bucket has its own queue, so a stalled one delays no other. */
     public ObjectStore openRetryingStore() {
+        return openRetryingStore(StoreSession.DEFAULT_STANDALONE_CONNECTIONS);
+    }
+
+    /** Like {@link #openRetryingStore()}, with up to {@code maxConnections} to each bucket. */
+    public ObjectStore openRetryingStore(int maxConnections) {
         Map<Integer, ObjectStore> sessions = new ConcurrentHashMap<>();
         return new BucketRouter(
                 this,
-                index -> sessions.computeIfAbsent(index, _ -> addRetries(getBucket(index))),
+                index -> sessions.computeIfAbsent(
+                        index,
+                        _ -> StoreSession.openStandalone(
+                                getBucket(index), environment, RetryPolicy.BOUNDED, maxConnections)),
                 environment.scheduler());
     }
 

@@ -52,6 +52,11 @@ final class BucketLimits {
         this.totalRate = new RateLimit(nowNanos);
     }
 
+    /** Returns the limit of a bucket whose only session may hold {@code sessionConnections}. */
+    static int computeBucketConnections(int sessionConnections) {
+        return sessionConnections + (int) ((sessionConnections - 1) / SESSION_CONNECTION_MULTIPLE);
+    }
+
     StoreScheduler.Load getLoad(int queuedCount) {
         return new StoreScheduler.Load(inFlight.size(), queuedCount, writeRate.isLimited() || totalRate.isLimited());
     }

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * returned. The session retains the content until then: the caller may release it at any time, but must not change it.
  */
 public final class StoreSession extends ForwardingObjectStore {
+    /** The share of one session under {@link SchedulerSettings#DEFAULT}. */
+    public static final int DEFAULT_STANDALONE_CONNECTIONS = 354;
+
     final StoreScheduler scheduler;
     final RetryPolicy retries;
 
@@ -56,8 +59,14 @@ public final class StoreSession extends ForwardingObjectStore {
 
     /** Returns the only session of a new scheduler that does not hedge, for a command or for a node's rare requests. */
     public static StoreSession openStandalone(ObjectStore store, Environment environment, RetryPolicy retries) {
-        return new StoreScheduler(store, environment, SchedulerSettings.DEFAULT::maxConnections, HedgePolicy.NEVER)
-                .openSession(retries);
+        return openStandalone(store, environment, retries, DEFAULT_STANDALONE_CONNECTIONS);
+    }
+
+    /** Like {@link #openStandalone(ObjectStore, Environment, RetryPolicy)}, with up to {@code maxConnections} attempts in flight. */
+    public static StoreSession openStandalone(
+            ObjectStore store, Environment environment, RetryPolicy retries, int maxConnections) {
+        int bucketConnections = BucketLimits.computeBucketConnections(maxConnections);
+        return new StoreScheduler(store, environment, () -> bucketConnections, HedgePolicy.NEVER).openSession(retries);
     }
 
     @Override

@@ -31,8 +31,8 @@ record CheckContext(
     /** Bounds the memory of reads that may include payloads. */
     private static final int MAX_CONCURRENT_OBJECTS = 8;
 
-    /** For reads of footers and single bytes, which cost latency but no memory. */
-    static final int MAX_CONCURRENT_PROBES = 64;
+    /** For reads of footers and single bytes, which cost no memory, but over 100 ms for a cold object. */
+    static final int MAX_CONCURRENT_PROBES = 192;
 
     private record Failure<T>(T item, CorruptObjectException exception) {}
 

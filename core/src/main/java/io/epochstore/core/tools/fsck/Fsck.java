@@ -37,6 +37,9 @@ import java.util.stream.IntStream;
 public final class Fsck {
     private static final int MAX_CONCURRENT_CONTAINERS = 16;
 
+    /** The footer reads that a check can have in flight. A store with fewer connections lowers its rate in proportion. */
+    public static final int MAX_CONCURRENT_REQUESTS = MAX_CONCURRENT_CONTAINERS * CheckContext.MAX_CONCURRENT_PROBES;
+
     private final ObjectStore objects;
     private final BucketDirectory buckets;
     private final ClusterRecord cluster;

@@ -2,6 +2,8 @@ package io.epochstore.simulator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.RetryPolicy;
@@ -10,10 +12,12 @@ import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.objectstore.scheduler.StoreScheduler;
 import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest.Operation;
 import io.epochstore.simulator.TrackingAllocator;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
@@ -24,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreSchedulerTest {
     private static final int MAX_CONNECTIONS = 12;
@@ -48,6 +54,47 @@ class StoreSchedulerTest {
 
             release.complete(null);
             node.tasks.await(CompletableFuture.allOf(reads, permit));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 1000})
+    void standaloneSessionUsesExactlyItsConnections(int maxConnections) {
+        simulation.run(environment -> {
+            var release = new CompletableFuture<Void>();
+            store.setFaultInjector(_ -> new StoreFault.Hold(release));
+            var session = StoreSession.openStandalone(
+                    store.connect("command", environment, allocator), environment, RetryPolicy.BOUNDED, maxConnections);
+            var reads = IntStream.range(0, 2 * maxConnections)
+                    .mapToObj(_ -> environment.scheduler().fork("read", () -> session.exists("key")))
+                    .toList();
+
+            environment.scheduler().sleep(Duration.ofSeconds(1));
+
+            assertThat(store.getRequestCount(Operation.READ)).isEqualTo(maxConnections);
+            release.complete(null);
+            reads.forEach(environment.scheduler()::await);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 5500})
+    void commandWithManyConnectionsAdaptsToThrottlingBeforeItsRetriesEnd(int requestsPerSecond) {
+        int connectionCount = 3072;
+        Multiset<Long> requestsByWindow = HashMultiset.create();
+        store.setFaultInjector(_ -> requestsByWindow.add(simulation.getTimeMillis() / 100, 1) < requestsPerSecond / 10
+                ? new StoreFault.None()
+                : new StoreFault.Fail(Kind.THROTTLED));
+        simulation.run(environment -> {
+            var session = StoreSession.openStandalone(
+                    store.connect("command", environment, allocator),
+                    environment,
+                    RetryPolicy.BOUNDED,
+                    connectionCount);
+            List<String> keys = Collections.nCopies(connectionCount + 10 * requestsPerSecond, "key");
+
+            assertThat(Parallel.map(environment.scheduler(), "read", connectionCount, keys, session::exists))
+                    .containsOnly(false);
         });
     }
 
