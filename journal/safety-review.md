@@ -29,7 +29,8 @@ Reading found no fault in the sealing and claim of a takeover, the handoff, the 
 by a slot, hedged and abandoned requests, `ConsumableBuffer`, `PageCache`, pack pages, the retention queue and its backfill, or `RowTable`.
 
 The simulation now writes packs with several pages: 20 in 100 seeds. A first attempt with up to 64 independent writers wrote none, since
-the small random limits split their appends over many checkpoints. One batch to all segments does it. The new draw changes every seed's run.
+the small random limits split their appends over many checkpoints. One batch to all segments does it. The new draw changes every seed's run;
+seeds 1 to 100 and 2001 to 2200 pass.
 
 ## Changed checks
 
@@ -45,10 +46,18 @@ the small random limits split their appends over many checkpoints. One batch to 
 | `BackpressureTest.fastCheckpointIsSplitIntoParallelChunks` | Narrower: it forces packs, since direct chunks are no longer split for speed. No safety property |
 | `SimulatedObjectStore` with consumable content | It cannot compare released bytes, so it checks less for those uploads. Their checksums still cover a change |
 | `ThreeYears` | Same limits over longer windows, so more sensitive to a trend. The hottest container now shows that years 4 to 6 are flat, not year 3 |
+| `AuditTest` waits for each rotation step | Stricter: exactly 28 LISTs in place of at most 30, and a new case interrupts a step |
 | `QueryLimiterTest`, `StalledReaderTest` | The budgets changed; both still test the exact boundary |
 | `CommitScheduleTest`, `ReadFaults`, `MemoryIsReleased`, `ExactlyGarbageIsDeleted`, `RequestsCompleteInBoundedTime`, `hasDamagedContainer` | Stricter |
 
-## Open, from reading only
+## Open
+
+With three format and three log buckets, `losesOnlyWhatTheDamagedObjectHeld` passes seeds 0, 1 and 4, and **fails seeds 2 and 3**. After the loss of a
+table chunk, a deleted segment returns: empty, sealed and reported as uncertain. The checker calls that excess, since the lost chunk had no row of it. No live
+chunk had one, so the likely source is an uncollected obsolete table, whose rows `TableSalvage` uses throughout a lost key range. A first guess, that the
+checker's pack key lacked its bucket, changed nothing. Those two seeds stop there, so their later objects are untested.
+
+From reading only:
 
 - When a damaged extent is truncated, only the log copy that it names is marked. The audit finds the others, within its rotation.
 - `repair`, `export` and the retirement check consider only that named copy of a damaged extent.
@@ -58,4 +67,5 @@ the small random limits split their appends over many checkpoints. One batch to 
 ## Not covered
 
 Races between real threads, the HTTP client beyond `RequestWriter`, `SplitDeletion`, table merges, tails and catch-up, the resumption of
-`fsck`, the controller and its deleted tests, and the Spin models. The fixes were tested in simulated time, not on real processes.
+`fsck`, the controller and its deleted tests, and the Spin models. The fixes were tested in simulated time. Only `GarbageIsDeleted`
+ran on real processes, in `verify zombie`, without a violation.
