@@ -47,8 +47,9 @@ seeds 1 to 100 and 2001 to 2200 pass.
 | `SimulatedObjectStore` with consumable content | It cannot compare released bytes, so it checks less for those uploads. Their checksums still cover a change |
 | `ThreeYears` | Same limits over longer windows, so more sensitive to a trend. The hottest container now shows that years 4 to 6 are flat, not year 3 |
 | `AuditTest` waits for each rotation step | Stricter: exactly 28 LISTs in place of at most 30, and a new case interrupts a step |
+| `ReadFaults` lets an error name a log copy that was never written | The same property for a slot: every stored copy must have a lasting 404, and no reader can tell those from the unwritten one |
 | `QueryLimiterTest`, `StalledReaderTest` | The budgets changed; both still test the exact boundary |
-| `CommitScheduleTest`, `ReadFaults`, `MemoryIsReleased`, `ExactlyGarbageIsDeleted`, `RequestsCompleteInBoundedTime`, `hasDamagedContainer` | Stricter |
+| `CommitScheduleTest`, wrong 404s for epoch records, `MemoryIsReleased`, `ExactlyGarbageIsDeleted`, `RequestsCompleteInBoundedTime`, `hasDamagedContainer` | Stricter |
 
 ## Open
 
