@@ -7,6 +7,7 @@ import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
@@ -99,6 +100,9 @@ class LogCopyDamageTest {
             cluster.clearFaults();
             cluster.getObjects().remove(SECOND_RECORD);
 
+            cluster.injectFault(request -> request.key().endsWith("E1/log/O2.b3"), TRANSIENT_FAILURE);
+            assertThatThrownBy(() -> repairContainer(cluster, buckets)).hasMessageContaining("does not answer");
+            cluster.clearFaults();
             repairContainer(cluster, buckets);
 
             assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
@@ -178,7 +182,7 @@ class LogCopyDamageTest {
 
     private static void repairContainer(TestCluster cluster, SimulatedBuckets buckets) {
         Environment environment = cluster.environment;
-        ObjectStore objects = cluster.store.getBackingStore();
+        ObjectStore objects = cluster.store.connect("repair", environment, cluster.allocator);
         BucketDirectory directory = buckets.openDirectory(objects, environment);
         cluster.sleepMillis(1000);
         var options = new RepairOptions(FsckOptions.FULL, List.of(), false, false);

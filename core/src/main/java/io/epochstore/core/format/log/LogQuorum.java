@@ -92,6 +92,13 @@ public record LogQuorum(
             if (observation.slot() instanceof Slot.Absent) {
                 throwUnlessAbsent(requests);
             }
+            boolean contradicted = observation.slot() instanceof Slot.Written
+                    && requests.getAnswers().values().stream().anyMatch(Slot.Sealed.class::isInstance);
+            if (contradicted && mayHaveIntactCopy(requests, copies.size())) {
+                throw new ObjectStoreException(
+                        ObjectStoreException.Kind.TRANSIENT,
+                        "two of the copies " + copies + " differ, and the bucket of the third does not answer");
+            }
             return observation;
         }
     }
