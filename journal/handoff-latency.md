@@ -129,3 +129,6 @@ The old owner now creates the next record, and the target [confirms it](second-c
 
 In the first run, the last commit and the claim took 96 ms at the median and 184 at p99, and the confirmation 36 and 77. A stall is the slowest append in 5 s, so
 it cannot be much below the steady p99, which the commit interval of 140 ms decides. The short first periods were not measured alone.
+
+`hot-container` stalled for 7.2 and 7.6 s at a load average above 70, although its grant and confirmation took 250 ms: the new owner ingested only about 300 of
+400 MB/s. One run of e1a485d without an AOT cache stalled for 9.2 s, so these runs say little about the handoff.

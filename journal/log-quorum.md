@@ -24,6 +24,7 @@ Only the chosen options were built.
 | A contender waited for a dead bucket that held the only copy that it had seen | It forgets that copy, and the other two buckets decide the slot |
 | A damaged extent kept one copy, whose bucket was then lost | It keeps and reads all |
 | With one bucket down, one corrupt response left a recovery waiting for that bucket | It repeats the request |
+| A bucket was retired because of the last journal record, which was then lost, so live log was in a retired bucket | The version before must not need it either |
 | A checkpoint could not pass the second range of one epoch | `AdvanceLog` passes any number |
 | A read reported a missing chunk while its known copy was only unreachable | It waits, unless the chunk was checkpointed or the epoch superseded |
 

@@ -16,6 +16,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.simulator.StoreFault;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -144,6 +145,28 @@ class EpochTransitionTest {
             });
 
             assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void retirementWaitsForTheRecordAfterTheCheckpoint() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 1);
+            cluster.createSegment(cluster.openContainer("owner"), "a");
+            Container next = cluster.openContainer("next");
+            while (!cluster.createInspector()
+                    .getVersion()
+                    .journal()
+                    .inheritedLog()
+                    .isEmpty()) {
+                cluster.sleepMillis(1);
+            }
+
+            assertThat(RetirementCheck.needsBucket(cluster.createInspector(), 1, 0))
+                    .isTrue();
+            cluster.await(next.collectNow());
+            assertThat(RetirementCheck.needsBucket(cluster.createInspector(), 1, 0))
+                    .isFalse();
         });
     }
 

@@ -32,6 +32,7 @@ import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
 import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.objectstore.ObjectStore;
@@ -164,6 +165,13 @@ final class TestCluster {
                 new ContainerStore(store.connect("export", environment, allocator), CLUSTER.clusterId(), CONTAINER_ID),
                 environment,
                 name);
+    }
+
+    ContainerInspector createInspector() {
+        return new ContainerInspector(
+                new ContainerStore(store.getBackingStore(), CLUSTER.clusterId(), CONTAINER_ID),
+                environment,
+                new BlockCache(0));
     }
 
     ObjectDecoder createDecoder() {

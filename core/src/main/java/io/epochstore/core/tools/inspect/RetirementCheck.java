@@ -1,6 +1,12 @@
 package io.epochstore.core.tools.inspect;
 
+import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.recovery.EpochRecord;
+import java.util.Optional;
 
 /** Decides whether a container has left a log bucket for good. */
 public final class RetirementCheck {
@@ -14,11 +20,37 @@ public final class RetirementCheck {
         return inspector.runQuery(version -> {
             JournalState journal = version.journal();
             return journal.placement().bucketRecordNumber() < recordNumber
-                    || journal.inheritedLog().stream()
-                            .anyMatch(range -> range.buckets().contains(bucket))
+                    || inheritsFrom(journal, bucket)
+                    || mayInheritWithoutLastRecord(inspector.getStore(), journal, bucket)
                     || version.metadata()
                             .scanDamagedExtents()
                             .anyMatch(extent -> extent.chunk().bucket() == bucket);
         });
+    }
+
+    private static boolean inheritsFrom(JournalState journal, int bucket) {
+        return journal.inheritedLog().stream().anyMatch(range -> range.buckets().contains(bucket));
+    }
+
+    /** Like a deletion, a retirement must not depend on the last journal record, whose loss no successor detects. */
+    private static boolean mayInheritWithoutLastRecord(ContainerStore store, JournalState journal, int bucket) {
+        if (journal.offset() == 0) {
+            return false;
+        }
+        long snapshotOffset = (journal.offset() - 1) / Format.SNAPSHOT_INTERVAL * Format.SNAPSHOT_INTERVAL;
+        Optional<JournalState> version =
+                EpochRecord.read(store, journal.epoch()).map(EpochRecord::snapshot);
+        for (long offset = Math.max(JournalState.FIRST_SLOT, snapshotOffset); offset < journal.offset(); offset++) {
+            if (!(JournalRecord.readSlot(store, journal.getJournalKey(offset))
+                    instanceof Slot.Written<JournalRecord> slot)) {
+                return true;
+            }
+            version = switch (slot.content()) {
+                case JournalRecord.Snapshot snapshot -> Optional.of(snapshot.state());
+                case JournalRecord.Delta delta ->
+                    version.map(state -> state.applyEdits(delta.edits(), delta.timeMillis()));
+            };
+        }
+        return version.map(state -> inheritsFrom(state, bucket)).orElse(true);
     }
 }
