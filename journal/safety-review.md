@@ -62,7 +62,7 @@ From reading only:
 
 - When a damaged extent is truncated, only the log copy that it names is marked. The audit finds the others, within its rotation.
 - `repair`, `export` and the retirement check consider only that named copy of a damaged extent.
-- With a lost epoch record *and* a log bucket down, `repair` can see one seal and one fenced copy, and then takes the copy.
+- With a lost epoch record *and* a log bucket down, `repair` can see one seal and one fenced copy, and then took the copy. It now stops until that bucket answers.
 - After a lost epoch record, `repair` keeps the previous epoch's seals, but not its journal slot 1.
 
 ## Not covered
