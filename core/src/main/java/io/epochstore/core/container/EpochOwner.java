@@ -111,7 +111,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     /** Starts background work. */
     void start() {
         appendMemory.addHolder(this);
-        checkpointer.inheritChunks(state.getSnapshot().log());
+        checkpointer.inheritChunks(state.getSnapshot().log(), scope.tryDeferCheckpoint());
         publisher.publishNow();
         state.getSnapshot().log().forEach(background::onCommitted);
         suspectIntervals.start();

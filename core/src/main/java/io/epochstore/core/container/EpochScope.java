@@ -91,6 +91,11 @@ final class EpochScope {
         takeoverAccount.releaseHeadersExcept(journal::isLiveLog);
     }
 
+    /** See {@link TakeoverBudget.Account#tryDeferCheckpoint}. */
+    boolean tryDeferCheckpoint() {
+        return takeoverAccount.tryDeferCheckpoint();
+    }
+
     void cancel() {
         sessions.close();
         tasks.cancel();

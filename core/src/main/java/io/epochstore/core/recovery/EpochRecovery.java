@@ -80,7 +80,7 @@ final class EpochRecovery {
      * latest afterwards. Returns empty if a checkpoint passed the log scan; the caller may then try again.
      */
     Optional<RecoveredState> tryReadCommitted(TakeoverHint hint) {
-        scanLog(scanJournal(hint), hint);
+        scanLog(scanJournal(hint), () -> log.scan(restrictHint(hint).logOffset()));
         long firstUnwritten = log.findFirstUnwritten();
         // Without seals, a slot is part of the log only if no contender can end the log below it.
         long endOffset = logSequence
@@ -247,9 +247,14 @@ final class EpochRecovery {
         }
     }
 
+    /** Scans before a seal, which reads the rest of a long log. */
     private void scanLog(JournalState state, TakeoverHint hint) {
+        scanLog(state, () -> log.scanTail(restrictHint(hint).logOffset()));
+    }
+
+    private void scanLog(JournalState state, Runnable scanOwnLog) {
         log.advanceStart(state.logStart());
-        runBoth(() -> log.scan(restrictHint(hint).logOffset()), () -> readInheritedLog(state));
+        runBoth(scanOwnLog, () -> readInheritedLog(state));
     }
 
     /** Returns whether all chunks were there. The owner may have collected some since the version {@code state}. */

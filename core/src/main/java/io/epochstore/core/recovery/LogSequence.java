@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.LongStream;
 
 /** A log: pipelined, replayed from the log start that the journal gives, and stored in one or three buckets. Thread-safe. */
 final class LogSequence implements SlotSequence<StoredLogHeader> {
@@ -122,11 +121,6 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
     @Override
     public int getMaxLength() {
         return Format.MAX_LIVE_LOG_CHUNKS;
-    }
-
-    @Override
-    public LongStream chooseDistantProbes(long origin, long limit) {
-        return Probes.chooseBetween(origin, limit + Format.LOG_WINDOW, Format.LOG_WINDOW);
     }
 
     @Override

@@ -18,6 +18,12 @@ final class Probes {
         return LongStream.range(0, count).map(exponent -> origin + (firstDistance << exponent));
     }
 
+    /** Returns offsets above {@code origin}, each four times as far as the one before, until one reaches {@code limit}. */
+    static LongStream chooseSparse(long origin, long firstDistance, long limit) {
+        return LongStream.iterate(firstDistance, distance -> origin + distance / 4 < limit, distance -> 4 * distance)
+                .map(distance -> origin + distance);
+    }
+
     /** Returns evenly spaced offsets strictly between {@code low} and {@code high}. */
     static LongStream chooseBetween(long low, long high, long minStride) {
         long stride = Math.max(minStride, Math.ceilDiv(high - low, MAX_PARTITIONS));

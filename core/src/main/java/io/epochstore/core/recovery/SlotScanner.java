@@ -3,6 +3,7 @@ package io.epochstore.core.recovery;
 import io.epochstore.core.format.layout.BucketBehindException;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.layout.Format;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,9 @@ final class SlotScanner<T> {
     private static final int SEARCH_RESOLUTION = 32;
 
     private static final int EXPONENTIAL_PROBES = 10;
+
+    /** Half of a full live log. All of it would exceed the connections that one container gets, and take two rounds. */
+    private static final int TAIL_SLOT_COUNT = Format.MAX_LIVE_LOG_CHUNKS / 2;
 
     private final SlotSequence<T> sequence;
     private final NavigableMap<Long, T> contents = new TreeMap<>();
@@ -77,14 +81,27 @@ final class SlotScanner<T> {
      * {@code hintOffset} is near the end.
      */
     void scan(long hintOffset) {
+        scanLastSlots(hintOffset, Integer.MAX_VALUE);
+    }
+
+    /** Like {@link #scan}, but may skip the oldest slots of a long log, which {@link SlotSealer} reads while it seals. */
+    void scanTail(long hintOffset) {
+        scanLastSlots(hintOffset, TAIL_SLOT_COUNT);
+    }
+
+    private void scanLastSlots(long hintOffset, int slotCount) {
         int probeDistance = sequence.getProbeDistance();
         NavigableSet<Long> probed = new TreeSet<>();
         long origin = clampHint(hintOffset);
         long limit = startOffset + sequence.getMaxLength();
-        LongStream distantProbes = hintOffset == 0
+        LongStream distantProbes = hintOffset == 0 || hintOffset < startOffset
                 ? Probes.chooseBetween(origin, limit + SEARCH_RESOLUTION, SEARCH_RESOLUTION)
-                : sequence.chooseDistantProbes(origin, limit);
-        readSlots(LongStream.concat(chooseReplayRange(origin, origin + 2L * probeDistance), distantProbes), probed);
+                : Probes.chooseSparse(origin, SEARCH_RESOLUTION, limit);
+        // The owner usually commits a few slots after its last report. More than this margin cost another round.
+        int hintMargin = probeDistance / 2;
+        readSlots(
+                LongStream.concat(chooseLastSlots(origin, slotCount, origin + hintMargin + probeDistance), distantProbes),
+                probed);
 
         Long upperBound = probed.ceiling(getTailOffset());
         while (upperBound == null || upperBound - getTailOffset() > SEARCH_RESOLUTION) {
@@ -95,15 +112,18 @@ final class SlotScanner<T> {
                     probed);
             upperBound = probed.ceiling(getTailOffset());
         }
-        if (!chooseReplayRange(getTailOffset(), getTailOffset() + probeDistance)
+        if (!chooseLastSlots(getTailOffset(), slotCount, getTailOffset() + probeDistance)
                 .allMatch(offset -> probed.contains(offset) || isOccupied(offset))) {
             // If upperBound is a lost slot, the proof lies within one window above it.
-            readSlots(chooseReplayRange(getTailOffset(), upperBound + Math.max(probeDistance, sequence.getWindow())));
+            readSlots(chooseLastSlots(getTailOffset(), slotCount, upperBound + Math.max(probeDistance, sequence.getWindow())));
         }
-        rereadProvenSlots();
+        // As in rereadProvenSlots, except that proven slots below skipLimit stay unread.
+        long skipLimit = getTailOffset() - slotCount;
+        readSlots(LongStream.range(
+                Math.max(findFirstUnwritten(), Math.min(provenOffset, skipLimit)), Math.max(provenOffset, skipLimit)));
         if (corruptions.containsKey(upperBound) && getTailOffset() > upperBound) {
             // The search took a corrupt slot for a free one.
-            scan(hintOffset);
+            scanLastSlots(hintOffset, slotCount);
         }
     }
 
@@ -122,8 +142,16 @@ final class SlotScanner<T> {
     }
 
     /** Reads again the slots that seemed free although a later header proves them committed: the reads may have raced. */
-    private void rereadProvenSlots() {
+    void rereadProvenSlots() {
         readSlots(LongStream.range(findFirstUnwritten(), provenOffset));
+    }
+
+    /** Returns the slots that {@link #scanTail} has left unread, in ascending order. All are proven committed. */
+    List<Long> listSkippedOffsets() {
+        return LongStream.range(findFirstUnwritten(), Math.min(provenOffset, getTailOffset() - TAIL_SLOT_COUNT))
+                .filter(offset -> !isOccupied(offset))
+                .boxed()
+                .toList();
     }
 
     /**
@@ -132,7 +160,12 @@ final class SlotScanner<T> {
      * @throws CorruptObjectException if that slot is corrupt, or is known to have been committed
      */
     long getEndOffset() {
-        long endOffset = findFirstUnwritten();
+        return getEndOffsetFrom(getReplayStart(getTailOffset()));
+    }
+
+    /** Like {@link #getEndOffset}, but ignores the slots below {@code firstOffset}. */
+    long getEndOffsetFrom(long firstOffset) {
+        long endOffset = findFirstUnwrittenFrom(firstOffset);
         Map.Entry<Long, CorruptObjectException> corruption = corruptions.ceilingEntry(endOffset);
         if (corruption != null && corruption.getKey() < endOffset + sequence.getSealCount()) {
             throw corruption.getValue();
@@ -216,7 +249,11 @@ final class SlotScanner<T> {
     }
 
     long findFirstUnwritten() {
-        long offset = getReplayStart(getTailOffset());
+        return findFirstUnwrittenFrom(getReplayStart(getTailOffset()));
+    }
+
+    private long findFirstUnwrittenFrom(long firstOffset) {
+        long offset = firstOffset;
         while (contents.containsKey(offset)) {
             offset++;
         }
@@ -233,6 +270,10 @@ final class SlotScanner<T> {
 
     private LongStream chooseReplayRange(long tailOffset, long lastOffset) {
         return LongStream.rangeClosed(getReplayStart(tailOffset), lastOffset);
+    }
+
+    private LongStream chooseLastSlots(long tailOffset, int slotCount, long lastOffset) {
+        return chooseReplayRange(tailOffset, lastOffset).filter(offset -> offset >= tailOffset - slotCount);
     }
 
     private void readSlots(LongStream candidates, Set<Long> probed) {

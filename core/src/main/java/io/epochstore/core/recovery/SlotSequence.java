@@ -11,7 +11,6 @@ import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /** What differs between an epoch's journal and its log, for the code that scans and seals both. */
 interface SlotSequence<T> {
@@ -23,7 +22,7 @@ interface SlotSequence<T> {
     /**
      * Seals one slot unless it is occupied. Blocks. The result is never absent.
      *
-     * @param followsContent whether every needed slot below has been read
+     * @param followsContent whether every needed slot below has been read or is proven committed
      */
     SlotRead<T> sealSlot(long offset, boolean followsContent);
 
@@ -41,9 +40,6 @@ interface SlotSequence<T> {
 
     /** Returns the expected limit on the number of live slots. It only shapes the search. */
     int getMaxLength();
-
-    /** Returns sparse offsets above {@code origin}, for the first round of a search in which {@code limit} is likely free. */
-    LongStream chooseDistantProbes(long origin, long limit);
 
     /** Returns the lowest slot that recovery can need if the owner has written {@code highestWritten}. */
     long getReplayStart(long highestWritten);
@@ -102,12 +98,6 @@ interface SlotSequence<T> {
         @Override
         public int getMaxLength() {
             return Format.MAX_JOURNAL_RECORDS;
-        }
-
-        @Override
-        public LongStream chooseDistantProbes(long origin, long limit) {
-            return Probes.chooseExponential(origin, Format.SNAPSHOT_INTERVAL, Integer.SIZE)
-                    .takeWhile(offset -> offset < 2 * limit);
         }
 
         @Override

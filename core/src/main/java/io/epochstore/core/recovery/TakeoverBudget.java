@@ -39,6 +39,9 @@ public final class TakeoverBudget {
     /** What a running takeover holds besides log headers: its epoch and journal probes, and the journal. */
     static final long ADMISSION_BYTES = 256 << 10;
 
+    /** The rounds of about this many takeovers occupy all of a node's store connections. */
+    private static final int SATURATING_TAKEOVER_COUNT = 16;
+
     private final long capacityBytes;
     private final long maxRunningCount;
 
@@ -53,6 +56,7 @@ public final class TakeoverBudget {
 
     private @Nullable Account overdrawn;
     private long usedBytes;
+    private long deferredBytes;
     private long nextIndex;
 
     private record Waiter(long bytes, CompletableFuture<Void> granted) {}
@@ -122,6 +126,7 @@ public final class TakeoverBudget {
         private final Map<LogKey, Long> headerBytes = new HashMap<>();
         private long admissionIndex = Long.MAX_VALUE;
         private long chargedBytes;
+        private boolean deferred;
         private boolean closed;
 
         private Account(long loadBytesPerSecond, long creationIndex) {
@@ -179,6 +184,22 @@ public final class TakeoverBudget {
             });
         }
 
+        /**
+         * Returns whether the inherited log should wait for an ordinary checkpoint, since reading it back would take
+         * connections from other takeovers. The headers of such logs hold at most an eighth of the budget.
+         */
+        public boolean tryDeferCheckpoint() {
+            synchronized (TakeoverBudget.this) {
+                if (!deferred
+                        && running.size() + queued.size() >= SATURATING_TAKEOVER_COUNT
+                        && deferredBytes + chargedBytes <= capacityBytes / 8) {
+                    deferred = true;
+                    deferredBytes += chargedBytes;
+                }
+                return deferred;
+            }
+        }
+
         /** Returns whether a step waits for its admission. */
         public boolean isQueued() {
             synchronized (TakeoverBudget.this) {
@@ -214,6 +235,7 @@ public final class TakeoverBudget {
         private void addCharge(long bytes) {
             chargedBytes += bytes;
             usedBytes += bytes;
+            deferredBytes += deferred ? bytes : 0;
             if (chargedBytes == 0 && overdrawn == this) {
                 overdrawn = null;
             }

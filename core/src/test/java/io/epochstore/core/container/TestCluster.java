@@ -74,6 +74,7 @@ final class TestCluster {
     final Simulation simulation;
     final SimulatedObjectStore store;
     final Environment environment;
+    int containerCount = CLUSTER.containerCount();
     private final ContainerConfig config;
     final TrackingAllocator allocator = new TrackingAllocator();
     private final Map<String, ContainerRuntime> nodes = new LinkedHashMap<>();
@@ -189,7 +190,7 @@ final class TestCluster {
                                 nodeEnvironment,
                                 openDirectory.apply(store.connect(nodeId, nodeEnvironment, allocator), nodeEnvironment),
                                 allocator,
-                                CLUSTER,
+                                new ClusterRecord(CLUSTER.clusterId(), containerCount, List.of("bucket")),
                                 nodeId,
                                 config))
                 .createContainer(containerId);

@@ -94,6 +94,23 @@ class TakeoverBudgetTest {
         });
     }
 
+    @Test
+    void deferredCheckpointsHoldAtMostAnEighthOfTheBudget() {
+        new Simulation(1).run(environment -> {
+            Scheduler scheduler = environment.scheduler();
+            var budget = new TakeoverBudget(128 * ADMISSION_BYTES);
+            List<TakeoverBudget.Account> accounts =
+                    Stream.generate(() -> budget.openAccount(0)).limit(20).toList();
+            accounts.forEach(account -> account.awaitGrant(ADMISSION_BYTES, scheduler));
+
+            assertThat(accounts).filteredOn(TakeoverBudget.Account::tryDeferCheckpoint).hasSize(16);
+
+            accounts.getFirst().close();
+            assertThat(accounts.get(18).tryDeferCheckpoint()).isTrue();
+            assertThat(accounts.get(19).tryDeferCheckpoint()).isFalse();
+        });
+    }
+
     private static void readHeaders(
             TakeoverBudget.Account account, Scheduler scheduler, int headerCount, Runnable onGrant) {
         account.runAdmitted(scheduler, () -> {

@@ -24,6 +24,7 @@ import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation.TruncateSegment;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.scheduler.SchedulerSettings;
 import io.epochstore.objectstore.scheduler.StoreScheduler;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
@@ -58,11 +59,11 @@ final class TestNode {
         environment = process.getEnvironment();
         scheduler = environment.scheduler();
         executor = scheduler.newSerialExecutor();
-        // Without a connection limit or hedges, the tests count the requests and round trips of the protocol alone.
+        // Without hedges, the tests count the requests of the protocol alone.
         var objects = new StoreScheduler(
                         fixture.store.connect(process, new TrackingAllocator()),
                         environment,
-                        () -> Integer.MAX_VALUE,
+                        SchedulerSettings.DEFAULT::maxConnections,
                         Duration.ofDays(1))
                 .openSession(RetryPolicy.UNLIMITED);
         store = new ContainerStore(

@@ -72,9 +72,14 @@ public final class Checkpointer implements AutoCloseable {
     /**
      * Takes note of the live log of earlier epochs. Its checkpoint starts with this epoch's first commit, so that
      * frequent moves cannot accumulate log, and reading it back does not delay the appends that awaited the takeover.
+     * A {@code deferrable} log instead waits for the ordinary thresholds, unless it has reached them.
      */
-    public void inheritChunks(List<LiveChunk> chunks) {
+    public void inheritChunks(List<LiveChunk> chunks, boolean deferrable) {
         chunks.forEach(this::enqueueChunk);
+        if (deferrable && !isDue()) {
+            startDueCheckpoints();
+            return;
+        }
         requestedCount = addedCount;
         if (!chunks.isEmpty()) {
             timer.startIfIdle(Comparators.min(FIRST_COMMIT_TIMEOUT, settings.maxDelay()));
