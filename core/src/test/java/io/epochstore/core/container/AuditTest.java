@@ -243,6 +243,12 @@ class AuditTest {
                 Container container = cluster.openContainer("a");
                 cluster.sleepMillis(
                         defaults.auditRotationInterval().dividedBy(4).toMillis());
+                // A step falls due near the end of every fourth epoch, and the successor rightly repeats an unsaved one.
+                long listCount;
+                do {
+                    listCount = cluster.store.getRequestCount(Operation.LIST);
+                    cluster.sleepMillis(2000);
+                } while (cluster.store.getRequestCount(Operation.LIST) > listCount);
                 container.close();
             }
             assertThat(cluster.findKeys(orphan)).isEmpty();
