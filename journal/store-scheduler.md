@@ -66,10 +66,13 @@ With the fix and no exemption, it was 1,139.
 In the model, with 15% errors and 10% slow requests, the p99 was 400 ms with a hedge at three times the median. Two changes together gave 277: a copy of a small PUT
 sends no probe while other PUTs succeed, and a request that is already late gets its next copy after half the delay. The probe had doubled the chances of an error or a slow response.
 
+The maximum of 1,588 ms below did not reproduce. In 80 simulated runs of a node with 32 real containers under the brownout's faults, maxima were 515 to 844 ms.
+The worst were chains of three to six slow or failed PUTs, followed by the verification GET. Those runs had no client, readers, HTTP or CPU time.
+
 ## Connections
 
 A class, and a container within it, may hold a multiple of the *free* connections. That one rule gives headroom and minimum shares without reservations.
-Counting a container's connections over all classes was wrong: its stalled readers blocked its own appends. The limit costs a lone takeover of a full live log one more round trip.
+Counting a container's connections over all classes was wrong: its stalled readers blocked its own appends. The limit cost a lone takeover of a full live log one more round trip; see [takeover-requests.md](takeover-requests.md).
 
 The HTTP pool kept connections by event loop, and replaced another loop's idle connection by a new one. A busy node then reached over 700 descriptors, because closing is
 asynchronous. Now it replaces one at a time, and borrows the others.
