@@ -225,16 +225,41 @@ class AuditTest {
         });
     }
 
-    @Test
-    void rotationFindsAnOldOrphanAlthoughEveryEpochIsShorterThanItsInterval() {
+    private static ContainerConfig createRotationOnlyConfig() {
         GcSettings defaults = GcSettings.DEFAULT;
-        var rotationOnly = new GcSettings(
+        return ContainerConfig.DEFAULT.withGc(new GcSettings(
                 defaults.interval(),
                 defaults.batchSize(),
                 defaults.maxClockSkew(),
                 List.of(),
-                defaults.auditRotationInterval());
-        runScenario(ContainerConfig.DEFAULT.withGc(rotationOnly), cluster -> {
+                defaults.auditRotationInterval()));
+    }
+
+    @Test
+    void onlyAnUnsavedRotationStepIsRepeated() {
+        runScenario(createRotationOnlyConfig(), cluster -> {
+            Container first = cluster.openContainer("a");
+            cluster.sleepMillis(30_000);
+            var release = cluster.holdCreates("a", "/table/");
+            cluster.sleepMillis(GcSettings.DEFAULT.auditRotationInterval().toMillis());
+            assertThat(cluster.store.getRequestCount(Operation.LIST)).isEqualTo(4 + 1);
+            first.close();
+            release.complete(null);
+
+            for (int epoch = 2; epoch <= 5; epoch++) {
+                Container successor = cluster.openContainer("b");
+                cluster.sleepMillis(30_000);
+                successor.close();
+                assertThat(cluster.store.getRequestCount(Operation.LIST))
+                        .as("LISTs after epoch %d, with one repeated page", epoch)
+                        .isEqualTo(4 + 1 + 1);
+            }
+        });
+    }
+
+    @Test
+    void rotationFindsAnOldOrphanAlthoughEveryEpochIsShorterThanItsInterval() {
+        runScenario(createRotationOnlyConfig(), cluster -> {
             String orphan = "c3/E1/segment/900/O0-0";
             for (int epoch = 1; epoch <= 20; epoch++) {
                 if (epoch == 12) {
@@ -242,7 +267,7 @@ class AuditTest {
                 }
                 Container container = cluster.openContainer("a");
                 cluster.sleepMillis(
-                        defaults.auditRotationInterval().dividedBy(4).toMillis());
+                        GcSettings.DEFAULT.auditRotationInterval().dividedBy(4).toMillis());
                 // A step falls due near the end of every fourth epoch, and the successor rightly repeats an unsaved one.
                 long listCount;
                 do {
@@ -252,8 +277,8 @@ class AuditTest {
                 container.close();
             }
             assertThat(cluster.findKeys(orphan)).isEmpty();
-            // Each of the five steps lists four system segments and at most two pages of the rotation.
-            assertThat(cluster.store.getRequestCount(Operation.LIST)).isLessThanOrEqualTo(5 * (4 + 2));
+            // Each of the five steps lists four system segments and one or two pages of the rotation, eight in all.
+            assertThat(cluster.store.getRequestCount(Operation.LIST)).isEqualTo(5 * 4 + 8);
         });
     }
 
