@@ -32,6 +32,9 @@ final class EpochTransition {
     /** Bounds the warm-up, so that its cost does not depend on the number of segments or writers. */
     private static final int WARM_UP_ROW_COUNT = 4096;
 
+    /** Usually covers those rows, so that the warm-up takes three rounds: an index, the first block and the rest. */
+    private static final int WARM_UP_READ_AHEAD_BLOCKS = 16;
+
     private final String nodeId;
     private final EpochScope scope;
     private final Environment environment;
@@ -117,7 +120,7 @@ final class EpochTransition {
      * collected a chunk, and a request that needs a damaged block reports the error itself.
      */
     private CompletableFuture<Void> warmUpTables(JournalState journal) {
-        MetadataView tables = scope.openTables(journal);
+        var tables = new MetadataView(journal.containerId(), scope.getTableStore().openView(journal.tables()).withReadAhead(WARM_UP_READ_AHEAD_BLOCKS));
         return CompletableFuture.allOf(
                         tasks.fork("warm-up", () -> tables.getCounter(Counter.NEXT_SERIAL)),
                         tasks.fork(

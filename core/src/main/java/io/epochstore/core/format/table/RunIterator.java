@@ -21,6 +21,8 @@ final class RunIterator extends AbstractIterator<Row> {
     /** The read-ahead of all runs of one scan or merge together. */
     static final int TOTAL_READ_AHEAD_BLOCKS = 256;
 
+    static final int DEFAULT_READ_AHEAD_BLOCKS = 4;
+
     private static final int READ_AHEAD_GROWTH = 4;
 
     private final BlockLoader loader;
@@ -31,13 +33,13 @@ final class RunIterator extends AbstractIterator<Row> {
     private final CacheMode cacheMode;
     private final int maxReadAheadBlocks;
     private int chunkIndex;
-    private int readAheadBlocks = 1;
+    private int nextReadAheadBlocks;
     private @Nullable CompletableFuture<Window> nextChunkLoad;
     private @Nullable Window window;
     private Iterator<Block> blocks = Collections.emptyIterator();
     private Iterator<Row> rows = Collections.emptyIterator();
 
-    /** Opens one of {@code runCount} runs that are read together. */
+    /** Opens one of {@code runCount} runs that are read together. The second GET reads {@code firstReadAheadBlocks}. */
     RunIterator(
             BlockLoader loader,
             Scheduler scheduler,
@@ -45,7 +47,7 @@ final class RunIterator extends AbstractIterator<Row> {
             KeyBound start,
             KeyBound end,
             CacheMode cacheMode,
-            int runCount) {
+            int runCount, int firstReadAheadBlocks) {
         this.loader = loader;
         this.scheduler = scheduler;
         this.chunks = run.findChunks(start, end);
@@ -53,6 +55,7 @@ final class RunIterator extends AbstractIterator<Row> {
         this.end = end;
         this.cacheMode = cacheMode;
         maxReadAheadBlocks = Math.ceilDiv(TOTAL_READ_AHEAD_BLOCKS, Math.max(2, runCount));
+        nextReadAheadBlocks = firstReadAheadBlocks;
         chunkIndex = -1;
         prefetchNextChunk();
     }
@@ -78,7 +81,8 @@ final class RunIterator extends AbstractIterator<Row> {
             int firstNumber = window.getEndNumber();
             BlockIndex index = window.index();
             int remainingBlocks = index.findBlock(end) + 1 - firstNumber;
-            readAheadBlocks = Math.min(readAheadBlocks * READ_AHEAD_GROWTH, maxReadAheadBlocks);
+            int readAheadBlocks = Math.min(nextReadAheadBlocks, maxReadAheadBlocks);
+            nextReadAheadBlocks = readAheadBlocks * READ_AHEAD_GROWTH;
             if (remainingBlocks <= readAheadBlocks) {
                 prefetchNextChunk();
             }

@@ -37,18 +37,25 @@ public final class TableView {
     private final Scheduler scheduler;
     private final List<SortedRun> runs;
     private final WriteBatch batch;
+    private final int readAheadBlocks;
 
-    TableView(BlockLoader loader, Scheduler scheduler, List<SortedRun> runs, WriteBatch batch) {
+    TableView(BlockLoader loader, Scheduler scheduler, List<SortedRun> runs, WriteBatch batch, int readAheadBlocks) {
         this.loader = loader;
         this.scheduler = scheduler;
         this.runs = runs;
         this.batch = batch;
+        this.readAheadBlocks = readAheadBlocks;
     }
 
     /** Returns a view of the same chunks in which the current and future changes of {@code overlay} take precedence. */
     public TableView withBatch(WriteBatch overlay) {
         checkState(batch.getRowCount() == 0, "view already has a batch of %s rows", batch.getRowCount());
-        return new TableView(loader, scheduler, runs, overlay);
+        return new TableView(loader, scheduler, runs, overlay, readAheadBlocks);
+    }
+
+    /** Returns a view for scans that are known to be long: their second GET reads up to {@code blockCount} blocks. */
+    public TableView withReadAhead(int blockCount) {
+        return new TableView(loader, scheduler, runs, batch, blockCount);
     }
 
     public Optional<Row> get(byte[] key) {
@@ -104,7 +111,7 @@ public final class TableView {
                     .iterator());
         }
         runs.forEach(
-                run -> sources.add(new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL, runs.size())));
+                run -> sources.add(new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL, runs.size(), readAheadBlocks)));
         return Streams.stream(new MergingIterator(sources)).filter(row -> !row.isTombstone());
     }
 
