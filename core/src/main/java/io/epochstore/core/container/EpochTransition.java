@@ -120,7 +120,9 @@ final class EpochTransition {
      * collected a chunk, and a request that needs a damaged block reports the error itself.
      */
     private CompletableFuture<Void> warmUpTables(JournalState journal) {
-        var tables = new MetadataView(journal.containerId(), scope.getTableStore().openView(journal.tables()).withReadAhead(WARM_UP_READ_AHEAD_BLOCKS));
+        var tables = new MetadataView(
+                journal.containerId(),
+                scope.getTableStore().openView(journal.tables()).withReadAhead(WARM_UP_READ_AHEAD_BLOCKS));
         return CompletableFuture.allOf(
                         tasks.fork("warm-up", () -> tables.getCounter(Counter.NEXT_SERIAL)),
                         tasks.fork(

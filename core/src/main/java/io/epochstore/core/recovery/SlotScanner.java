@@ -2,8 +2,8 @@ package io.epochstore.core.recovery;
 
 import io.epochstore.core.format.layout.BucketBehindException;
 import io.epochstore.core.format.layout.CorruptObjectException;
-import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.Slot;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +100,8 @@ final class SlotScanner<T> {
         // The owner usually commits a few slots after its last report. More than this margin cost another round.
         int hintMargin = probeDistance / 2;
         readSlots(
-                LongStream.concat(chooseLastSlots(origin, slotCount, origin + hintMargin + probeDistance), distantProbes),
+                LongStream.concat(
+                        chooseLastSlots(origin, slotCount, origin + hintMargin + probeDistance), distantProbes),
                 probed);
 
         Long upperBound = probed.ceiling(getTailOffset());
@@ -115,7 +116,8 @@ final class SlotScanner<T> {
         if (!chooseLastSlots(getTailOffset(), slotCount, getTailOffset() + probeDistance)
                 .allMatch(offset -> probed.contains(offset) || isOccupied(offset))) {
             // If upperBound is a lost slot, the proof lies within one window above it.
-            readSlots(chooseLastSlots(getTailOffset(), slotCount, upperBound + Math.max(probeDistance, sequence.getWindow())));
+            readSlots(chooseLastSlots(
+                    getTailOffset(), slotCount, upperBound + Math.max(probeDistance, sequence.getWindow())));
         }
         // As in rereadProvenSlots, except that proven slots below skipLimit stay unread.
         long skipLimit = getTailOffset() - slotCount;

@@ -35,6 +35,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -334,7 +335,7 @@ public final class Takeover {
                 try {
                     return step.get();
                 } catch (CorruptObjectException exception) {
-                    if (exception.isMissing() && store.isSuperseded(recovery.getEpoch())) {
+                    if (mayBeCollected(recovery, exception)) {
                         throw new FencedException(
                                 new EpochKey(store.containerId(), recovery.getEpoch() + 1),
                                 "another contender claimed the epoch and collected " + exception.getKey());
@@ -360,17 +361,18 @@ public final class Takeover {
             try {
                 return recovery.tryReadCommitted(hint);
             } catch (CorruptObjectException exception) {
-                throwUnlessSuperseded(recovery, exception);
+                if (!mayBeCollected(recovery, exception)) {
+                    throw exception;
+                }
                 return Optional.empty();
             }
         });
     }
 
     /** A later epoch collects its predecessor's objects, so an absence proves a loss only in the latest epoch. */
-    private void throwUnlessSuperseded(EpochRecovery recovery, CorruptObjectException exception) {
-        if (!exception.isMissing() || !store.isSuperseded(recovery.getEpoch())) {
-            throw exception;
-        }
+    private boolean mayBeCollected(EpochRecovery recovery, CorruptObjectException exception) {
+        // A failure that rereads have confirmed gets no further attempt, so one wrong 404 must not decide.
+        return exception.isMissing() && IntStream.range(0, 2).anyMatch(_ -> store.isSuperseded(recovery.getEpoch()));
     }
 
     private RecoveredState claimAfter(@Nullable SealedEpoch previous, String ownerId, Duration reservation) {

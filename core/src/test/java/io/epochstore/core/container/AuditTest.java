@@ -268,7 +268,8 @@ class AuditTest {
                 Container container = cluster.openContainer("a");
                 cluster.sleepMillis(
                         GcSettings.DEFAULT.auditRotationInterval().dividedBy(4).toMillis());
-                // A step falls due near the end of every fourth epoch, and the successor rightly repeats an unsaved one.
+                // A step falls due near the end of every fourth epoch, and the successor rightly repeats an unsaved
+                // one.
                 long listCount;
                 do {
                     listCount = cluster.store.getRequestCount(Operation.LIST);

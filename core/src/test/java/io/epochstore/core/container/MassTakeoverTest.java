@@ -17,20 +17,25 @@ class MassTakeoverTest {
     @ParameterizedTest
     @CsvSource({"16, 16, 16", "128, 16, 64"})
     void checkpointsAreDeferredOnlyWhileManyTakeoversRun(int containerCount, int minPackCount, int maxPackCount) {
-        runScenario(ContainerConfig.DEFAULT, /* seedCount= */ 1, cluster -> {
-            cluster.containerCount = containerCount;
-            openContainers(cluster, "a", containerCount, container -> {
-                cluster.append(container, cluster.createSegment(container, "truck").newAppend(1, "x"));
-                container.close();
-            });
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    cluster.containerCount = containerCount;
+                    openContainers(cluster, "a", containerCount, container -> {
+                        cluster.append(
+                                container,
+                                cluster.createSegment(container, "truck").newAppend(1, "x"));
+                        container.close();
+                    });
 
-            openContainers(cluster, "b", containerCount, _ -> {});
+                    openContainers(cluster, "b", containerCount, _ -> {});
 
-            cluster.sleepMillis(2000);
-            assertThat(cluster.findKeys("/pack/")).hasSizeBetween(minPackCount, maxPackCount);
-            cluster.sleepMillis(CheckpointSettings.DEFAULT.maxDelay().toMillis());
-            assertThat(cluster.findKeys("/pack/")).hasSize(containerCount);
-        });
+                    cluster.sleepMillis(2000);
+                    assertThat(cluster.findKeys("/pack/")).hasSizeBetween(minPackCount, maxPackCount);
+                    cluster.sleepMillis(CheckpointSettings.DEFAULT.maxDelay().toMillis());
+                    assertThat(cluster.findKeys("/pack/")).hasSize(containerCount);
+                });
     }
 
     private static void openContainers(

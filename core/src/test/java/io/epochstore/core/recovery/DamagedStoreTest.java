@@ -10,6 +10,7 @@ import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.IncompatibleStoreException;
 import io.epochstore.core.format.layout.LogKey;
@@ -120,6 +121,27 @@ class DamagedStoreTest {
                         .isTrue();
             });
         }
+    }
+
+    @Test
+    void oneWrong404ForTheNextEpochDoesNotMakeACollectedSlotDamage() {
+        runScenario(11, fixture -> {
+            fixture.startOwner("owner").appendSerially(3);
+            LogKey slot = getLogKey(1, 3);
+            var release = fixture.holdCreate("slow", slot);
+            var slowClaim = fixture.startNode("slow").startClaim(TakeoverHint.NONE);
+            fixture.awaitQuiescence();
+            fixture.startOwner("successor");
+            var epochReadCount = new AtomicInteger();
+            fixture.store.setFaultInjector(request -> request.key().equals(slot.format())
+                            || (request.key().equals("c7/epoch/E2") && epochReadCount.getAndIncrement() == 0)
+                    ? new StoreFault.ReportAbsent()
+                    : new StoreFault.None());
+
+            release.complete(true);
+
+            assertThatThrownBy(() -> fixture.scheduler.await(slowClaim)).isInstanceOf(FencedException.class);
+        });
     }
 
     private static void assertPopulated(RecoveredState state, long expectedEpoch) {

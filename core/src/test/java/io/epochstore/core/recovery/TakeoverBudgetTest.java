@@ -103,7 +103,9 @@ class TakeoverBudgetTest {
                     Stream.generate(() -> budget.openAccount(0)).limit(20).toList();
             accounts.forEach(account -> account.awaitGrant(ADMISSION_BYTES, scheduler));
 
-            assertThat(accounts).filteredOn(TakeoverBudget.Account::tryDeferCheckpoint).hasSize(16);
+            assertThat(accounts)
+                    .filteredOn(TakeoverBudget.Account::tryDeferCheckpoint)
+                    .hasSize(16);
 
             accounts.getFirst().close();
             assertThat(accounts.get(18).tryDeferCheckpoint()).isTrue();

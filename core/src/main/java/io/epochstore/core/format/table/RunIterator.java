@@ -47,7 +47,8 @@ final class RunIterator extends AbstractIterator<Row> {
             KeyBound start,
             KeyBound end,
             CacheMode cacheMode,
-            int runCount, int firstReadAheadBlocks) {
+            int runCount,
+            int firstReadAheadBlocks) {
         this.loader = loader;
         this.scheduler = scheduler;
         this.chunks = run.findChunks(start, end);

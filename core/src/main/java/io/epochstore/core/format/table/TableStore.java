@@ -51,7 +51,12 @@ public final class TableStore {
 
     /** Returns a view of {@code chunks}. Makes no request. */
     public TableView openView(List<TableChunkDescriptor> chunks) {
-        return new TableView(loader, scheduler, SortedRun.groupChunks(chunks), new WriteBatch(), RunIterator.DEFAULT_READ_AHEAD_BLOCKS);
+        return new TableView(
+                loader,
+                scheduler,
+                SortedRun.groupChunks(chunks),
+                new WriteBatch(),
+                RunIterator.DEFAULT_READ_AHEAD_BLOCKS);
     }
 
     /** Writes the non-empty {@code batch} as the level-0 chunk {@code key}. */
@@ -98,7 +103,15 @@ public final class TableStore {
         List<Iterator<Row>> sources = new ArrayList<>();
         List<SortedRun> runs = SortedRun.groupChunks(plan.inputs());
         for (SortedRun run : runs) {
-            sources.add(new RunIterator(loader, scheduler, run, _ -> false, _ -> true, CacheMode.NO_FILL, runs.size(), RunIterator.DEFAULT_READ_AHEAD_BLOCKS));
+            sources.add(new RunIterator(
+                    loader,
+                    scheduler,
+                    run,
+                    _ -> false,
+                    _ -> true,
+                    CacheMode.NO_FILL,
+                    runs.size(),
+                    RunIterator.DEFAULT_READ_AHEAD_BLOCKS));
         }
         List<SortedRun> deeperRuns = SortedRun.groupChunks(plan.deeperChunks());
         Iterator<Row> rows = Iterators.filter(

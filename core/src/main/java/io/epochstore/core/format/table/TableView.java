@@ -110,8 +110,8 @@ public final class TableView {
                     .filter(row -> !start.isAfter(row.getKey()))
                     .iterator());
         }
-        runs.forEach(
-                run -> sources.add(new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL, runs.size(), readAheadBlocks)));
+        runs.forEach(run -> sources.add(
+                new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL, runs.size(), readAheadBlocks)));
         return Streams.stream(new MergingIterator(sources)).filter(row -> !row.isTombstone());
     }
 
