@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
@@ -285,7 +286,9 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private void onNewVersion() {
         scope.releaseCheckpointedHeaders(versions.getCurrent().journal());
         commands.processQueue();
-        if (versions.getCurrent().journal().offset() >= journalRecordsPerEpoch) {
+        // A renewal abandons the checkpoint of the inherited log, which could then never finish under a low limit.
+JournalState journal = versions.getCurrent().journal();
+if (journal.offset() >= (journal.inheritedLog().isEmpty() ? journalRecordsPerEpoch : ContainerConfig.DEFAULT.journalRecordsPerEpoch())) {
             journalFull.complete(null);
         }
     }
