@@ -33,3 +33,12 @@ Only the chosen options were built.
 A node of 29861ca, and in a second run one of e1a485d, served two hashed buckets, and was paused with a live log while its client kept writing. A new node
 took over, and the old one resumed for 10 s. All 40,552 and 41,205 acknowledged appends were read back at their offsets, with no duplicate. The first
 acknowledgement came 15 and 17 s after the pause, including the start of a JVM without an AOT cache on an overloaded machine. No cold start was timed beside it.
+
+## Long runs
+
+| Log buckets | Seeds | Takeovers | Failed seeds |
+|---|---|---|---|
+| 3 | 4,800 | 152,444 | 4: an error that named an unwritten copy, a takeover of 3.3 s, a failure to verify a bucket record, and one that was not diagnosed |
+| 1 | 5,000 | 151,713 | 6: the early retirement above, four reports of a collected slot as lost, and a fenced owner's table chunk that landed after the final audit |
+
+All but the undiagnosed failure and the late chunk were fixed afterwards. The runs were not repeated on the fixed code.

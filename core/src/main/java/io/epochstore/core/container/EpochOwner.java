@@ -1,12 +1,12 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.EpochPlacement;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.TableKey;
@@ -287,8 +287,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         scope.releaseCheckpointedHeaders(versions.getCurrent().journal());
         commands.processQueue();
         // A renewal abandons the checkpoint of the inherited log, which could then never finish under a low limit.
-JournalState journal = versions.getCurrent().journal();
-if (journal.offset() >= (journal.inheritedLog().isEmpty() ? journalRecordsPerEpoch : ContainerConfig.DEFAULT.journalRecordsPerEpoch())) {
+        JournalState journal = versions.getCurrent().journal();
+        if (journal.offset()
+                >= (journal.inheritedLog().isEmpty()
+                        ? journalRecordsPerEpoch
+                        : ContainerConfig.DEFAULT.journalRecordsPerEpoch())) {
             journalFull.complete(null);
         }
     }
