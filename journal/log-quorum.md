@@ -38,7 +38,7 @@ acknowledgement came 15 and 17 s after the pause, including the start of a JVM w
 
 | Log buckets | Seeds | Takeovers | Failed seeds |
 |---|---|---|---|
-| 3 | 4,800 | 152,444 | 4: an error that named an unwritten copy, a takeover of 3.3 s, a failure to verify a bucket record, and one that was not diagnosed |
+| 3 | 4,800 | 152,444 | 4: an error that named an unwritten copy, a takeover of 3.3 s, a failure to verify a bucket record, and a report of a collected slot as lost |
 | 1 | 5,000 | 151,713 | 6: the early retirement above, four reports of a collected slot as lost, and a fenced owner's table chunk that landed after the final audit |
 
-All but the undiagnosed failure and the late chunk were fixed afterwards. The runs were not repeated on the fixed code.
+All but the late chunk were addressed afterwards; the first by a change of the fault injector. The runs were not repeated on the fixed code.
