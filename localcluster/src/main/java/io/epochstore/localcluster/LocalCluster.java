@@ -147,9 +147,9 @@ public final class LocalCluster implements AutoCloseable {
         return storeUri;
     }
 
-    /** Returns the comma-separated URIs of the format buckets and of the log buckets that {@code format} added. */
-    public String getBucketUris() {
-        return logUri.isEmpty() ? storeUri : storeUri + "," + logUri;
+    /** Returns the URIs of the log buckets that {@code format} added. */
+    public List<String> getLogBucketUris() {
+        return logUri.isEmpty() ? List.of() : List.of(logUri.split(","));
     }
 
     /** Makes the nodes that start from now on reach the same store through {@code uri}, such as that of a proxy. */

@@ -50,6 +50,8 @@ final class ScenarioCluster implements AutoCloseable {
     /** By bucket index, without the replaced buckets. */
     private final NavigableMap<Integer, ObjectStore> buckets = new ConcurrentSkipListMap<>();
 
+    private final List<Integer> replacedIndexes = new ArrayList<>();
+
     /** What a scenario does while the workload is recorded. The calls of {@code client} are not recorded. */
     interface Steps {
         void run(EpochstoreClient client, HistoryFile history) throws InterruptedException, ExecutionException;
@@ -65,11 +67,12 @@ final class ScenarioCluster implements AutoCloseable {
             System.setProperty("aws.secretAccessKey", LocalCluster.EMULATOR_CREDENTIAL);
         }
         stores = S3Stores.open(
-                StoreUri.parseList(processes.getBucketUris()),
+                StoreUri.parseList(processes.getStoreUri()),
                 SystemEnvironment.create(),
                 ByteBufAllocator.DEFAULT,
                 "verifier");
         stores.getRetryingBuckets().forEach(bucket -> buckets.put(buckets.size(), bucket));
+        processes.getLogBucketUris().forEach(uri -> buckets.put(buckets.size(), stores.openBucket(uri)));
     }
 
     static URI parseEndpoint(String storeUri) {
@@ -152,6 +155,7 @@ final class ScenarioCluster implements AutoCloseable {
     void replaceLogBucket(int index, URI endpoint) throws InterruptedException, ExecutionException {
         addBuckets(List.of(endpoint), "replace", Integer.toString(index));
         buckets.remove(index);
+        replacedIndexes.add(index);
     }
 
     void deleteAllObjects(int bucketIndex) {
@@ -199,12 +203,15 @@ final class ScenarioCluster implements AutoCloseable {
                         client.getAdmin().auditContainer(containerId, 0).get();
                     });
             List<String> keys = listKeys();
+            List<String> seals = PermanentSeals.readSealKeys(stores, keys).stream()
+                    .filter(seal -> replacedIndexes.stream().noneMatch(index -> seal.endsWith(".b" + index)))
+                    .toList();
             history.addCall(
                     Call.SCENARIO_CLIENT,
                     history.getTimeMicros(),
                     Call.NO_SEGMENT,
                     new Request.ListObjects(),
-                    new Result.Keys(keys, PermanentSeals.readSealKeys(stores, keys)));
+                    new Result.Keys(keys, seals));
         }
     }
 
