@@ -10,12 +10,12 @@ entry describes the code of its time, so its names and figures may be outdated. 
 | Years of history | [Table growth](table-growth.md), [retention queue](retention-queue.md), [audit and fsck](audit-and-fsck-at-scale.md), [compaction backlog](compaction-backlog.md) |
 | Damage and wrong stores | [Journal loss](journal-loss.md), [containment](damage-containment.md), [repair](repair.md), [store identity](store-identity.md), [store checks](store-checks.md) |
 | Stored data | [Chunk checksums](chunk-checksums.md), [metadata tables](metadata-tables.md), [compaction](compaction.md), [direct chunks](direct-chunks.md), [local spool](spool.md), [garbage collection](garbage-collection.md) |
-| Cluster | [Failover and placement](cluster.md), [health by progress](health-by-progress.md), [second heartbeat path](second-heartbeat-path.md), [congestion](congestion.md), [handoff latency](handoff-latency.md), [60 machines](fleet.md) |
+| Cluster | [Failover and placement](cluster.md), [health by progress](health-by-progress.md), [second heartbeat path](second-heartbeat-path.md), [congestion](congestion.md), [handoff latency](handoff-latency.md), [takeover requests](takeover-requests.md), [60 machines](fleet.md) |
 | CPU and latency | [Commit latency](commit-latency.md), [data path](data-path.md), [event loops](event-loops.md), [S3 transport](s3-transport.md), [node CPU](node-cpu.md), [small appends](small-appends.md), [JVM options](jvm-options.md), [CPU account](cpu-account.md), [commit tick](commit-schedule.md), [frames](frame-transport.md), [carrier threads](carrier-threads.md) |
 | Memory | [Memory pool](memory-pool.md), [heap bounds](heap-bounds.md), [takeovers](takeover-memory.md), [memory that clients control](client-memory.md) |
 | Clients and operators | [Client](client.md), [call results](client-results.md), [unusable owners](client-forwarding.md), [forwarded calls](forwarded-calls.md), [operator tools](operator-tools.md), [security](security.md), [observability](observability.md) |
 | Test methods | [Simulator](simulator.md), [emulator](emulator.md), [benchmark harness](benchmark-harness.md), [benchmark validity](benchmark-validity.md) |
-| Measurements | [Baseline](baseline.md), [comparison with s3stream](peer-comparison.md), [soak](soak.md), [superseded figures](measurements.md), [prototypes](prototypes.md), [cost of the fault fixes](cost-of-fault-fixes.md) |
+| Measurements | [Baseline](baseline.md), [comparison with s3stream](peer-comparison.md), [soak](soak.md), [figures of 0.1.0](figures-of-0.1.0.md), [all other runs](measurements.md), [prototypes](prototypes.md), [cost of the fault fixes](cost-of-fault-fixes.md) |
 | What tests found | [Container simulation](container-simulation.md), [cluster simulation](cluster-simulation.md), [fault workloads](fault-workloads.md), [independent check](independent-check.md), [a hung test](hung-test.md) |
 | What reviews found | [Review and fuzzing](bugs-found-by-review.md), [dependencies](dependency-review.md), [caveats](caveat-review.md), [client](client-review.md), [safety](safety-review.md), [failover](failover-review.md) |
 | Design reviews | [Append](design-review-append.md), [read](design-review-read.md), [takeover](design-review-takeover.md), [deletion](design-review-deletion.md), [store](design-review-store.md), [harness](design-review-harness.md), [verifier](design-review-checker.md) |

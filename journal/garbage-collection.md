@@ -16,7 +16,7 @@ counted a DELETE of 1,000 keys as one request. If each key counts, the store acc
 PUTs after it, and the collector's backoff resets at each success. This is a model; it was not measured on S3.
 
 `DeletionPacer` reacts to any throttled request of the node, and makes requests smaller as well as rarer. Both versions
-ran at the same time on each seed, with the throttled workload of [performance.md](../docs/performance.md#collection):
+ran at the same time on each seed, with the throttled workload of [the figures of 0.1.0](figures-of-0.1.0.md#collection):
 
 | Version | Append p50, seeds 1 to 3 | Append p99 | Chunks a second |
 |---|---|---|---|

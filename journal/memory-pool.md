@@ -43,7 +43,7 @@ for it. They landed together, and have no figures of their own.
 
 On `57cddda`, `saturation` fell behind at every offered rate from 900 to 1,500 MB/s, even with a pool of 4 GiB, and used 3.2 of its 4 cores.
 So memory was not the first limit. All client connections were on one event loop, which also paid for the page faults of Netty's pool.
-With both corrected, [1,000 MB/s](../docs/performance.md#highest-rates) mostly hold. Overload lowers the rate to 800, presumably because unread
+With both corrected, [1,000 MB/s](figures-of-0.1.0.md#highest-rates) mostly hold. Overload lowers the rate to 800, presumably because unread
 streams take memory and checkpoints shrink. At half scale, a pool of 1,500 MiB instead of 640 lowered the node's CPU use from 164% to 150%, and
 earlier checkpoints raised it to 171% (one local run each).
 

@@ -1,6 +1,6 @@
 # Operator tools
 
-Times are from the setup in [performance.md](../docs/performance.md#command-line), with the versions alternating, unless
+Times are from the setup in [the figures of 0.1.0](figures-of-0.1.0.md#command-line), with the versions alternating, unless
 stated otherwise.
 
 ## Quadratic lookups during a large deletion

@@ -60,5 +60,5 @@ was a wrong guess: everything outside the region grew by 35 MiB, and by 1 MiB in
 | f8b451a | Aborted at 15 minutes: other jobs exhausted the machine's memory, and the kernel killed the emulator. It showed the heap growth |
 | de44623 | Stopped in its first minute, to include the eviction |
 | de44623 with 95d9a12, 9208262 and 552700d applied | Passed, but ended at 50 minutes, before the first full chunk expired |
-| 9e07973 | Passed 90 minutes, with the emulator on disk: see [performance.md](../docs/performance.md#soak) |
+| 9e07973 | Passed 90 minutes, with the emulator on disk: see [the figures of 0.1.0](figures-of-0.1.0.md#soak) |
 | About 0204081 | Passed 50 minutes with 60 segments. On overloaded cores, its planned stall had a p50 of 312 and a p99 of 583 ms |
