@@ -50,3 +50,29 @@ They now wait 5 s, which probably puts them within 5 s of the pause at second 30
 
 A second run, with logs, reported 2,947 and showed an overlap with another fault than the guessed one. Three handoffs to a readmitted node took 445 to 493 ms
 in second 100, and the workload cut that node off from the store in second 102. The longest of the other planned stalls was 503.
+# Measurements on a dedicated machine
+
+A 32-core AMD EPYC virtual machine that ran nothing else, on a host with other tenants. Each commit was built with
+`bin/epochstore train`, and each run is `bin/epochstore bench WORKLOAD.json --report r.json` on default settings.
+Cells list all three runs in order. Times are in ms.
+
+## Store faults, on bde43e70
+
+Unmodified workloads, run in rotation. All 15 runs were valid, at the full rate, with 0 violations and 0 unexplained takeovers.
+
+| Field | store-throttled | store-brownout | consumer-restart | slow-bucket | zonal-log |
+|---|---|---|---|---|---|
+| `ackP50Ms` | 153, 153, 153 | 145, 145, 145 | 115, 115, 115 | 133, 134, 133 | 27.1, 26.9, 27.3 |
+| `ackP99Ms` | 371, 365, 380 | 403, 398, 405 | 201, 201, 201 | 1639, 1890, 1497 | 64.2, 61.9, 66.2 |
+| `ackMaxMs` | 788, 876, 632 | 763, 734, 796 | 297, 340, 333 | 3840, 5210, 3744 | 612, 509, 653 |
+| `steadyAckP99Ms` | 371, 365, 380 | 238, 240, 238 | 201, 201, 201 | 239, 240, 241 | 57.2, 56.7, 60.4 |
+| `readerCatchUpSeconds` | | | 1.4, 1.2, 1.3 | | |
+| `crashStallMaxMs` | | | | | 582, 477, 597 |
+| `peakStoreConnections` | 289, 289, 288 | 464, 465, 465 | 290, 289, 289 | 350, 341, 330 | 841, 857, 881 |
+| `takeovers` | 0, 0, 0 | 2, 3, 2 | 0, 0, 0 | 0, 0, 0 | 20, 11, 11 |
+| `requestDollarsPerTB` | 10.7, 10.7, 10.7 | 150, 149, 149 | 330, 330, 330 | 12.6, 12.7, 12.6 | 37.4, 37.3, 37.3 |
+| `peakNodeRssMB` | 1288, 1276, 1322 | 894, 918, 885 | 872, 872, 866 | 1329, 1321, 1273 | 1416, 1412, 1421 |
+| `mbPerCpuSecond` | 195, 214, 200 | 19.6, 19.4, 19.2 | 17.1, 17.3, 16.6 | 203, 197, 183 | 94.8, 97.8, 91.0 |
+
+Every run meets its workload's targets, except the third of zonal-log: a steady p99 of 60.4 against 60.
+With several buckets, `peakStoreConnections` is the sum of their peaks. takeover-storm was not run.
