@@ -352,3 +352,71 @@ The recorder then omitted that writer's seven payloads, which the check reported
 
 **31011: the leaked chunk** was a log chunk of a paused and fenced owner. `fsck` ran about a minute after that takeover, and the run ended
 before an audit had marked the chunk. The run on 29861ca had two leaked objects.
+
+## Repetition for stored format 3
+
+The author of this check wrote none of the product. Each run had 4 cores of a shared machine, at load averages of 20 to 95. Only the new
+nodes of upgrade 42003 had an AOT cache. **The last pass, seeds 42001 to 42007, was not clean: run 42006 failed.** No run of the product lost an
+acknowledged byte or gave a wrong answer.
+
+| Promise | Checked by |
+|---|---|
+| The core and API [guarantees](../docs/guarantees.md), over frames and gRPC | `faults`, `zombie`, `retention` |
+| They hold while buckets fail, hang or slow down in turn; a chunk bucket can be added under load | `buckets`, which is new |
+| An acknowledged append is in two of three log buckets; an empty bucket counts as unreachable; a lost one can be replaced | `buckets`: an even seed empties it, and an odd one makes it unreachable |
+| Two seals fence a paused owner whose third log bucket accepts its chunk | `zombie --log-buckets 3`, which is new |
+| 29861ca upgrades with a live log, and its clients keep working; log buckets can be added and retired under load | Upgrade |
+| Retirement or a handoff with a deliberately paused owner, `relocate`, store copies, `repair`, the times in the health verdicts, a takeover bound below 30 s, TLS, MinIO, real S3, power loss, `outage`, `overload` | Not checked |
+
+*Upgrade* runs `record` of 29861ca throughout, and the new `record` on the new nodes. Three old nodes with six containers get moves, a
+compaction and a kill, and then all stop, which left 397 to 454 log chunks. The new nodes get moves, a kill, three log buckets, a
+chunk bucket and a pause. With two format buckets, the log buckets are then retired; only in 42003 did the load last that long. All nodes
+are killed before the read-back. `fsck` found nothing after any upgrade. Its rows add both histories.
+
+`faults` and `buckets` ran for 120 s with 14 segments, unless stated. d76d4489 has the product code of 43be488a.
+
+| Run and seed | Commit | History entries | Faults | Longest call | Violations |
+|---|---|---|---|---|---|
+| `buckets`, 41008, 5 s, 7 segments, mutant `ack-on-one-copy` | bde43e70 | 185,714 | 5 | 30.6 s | 7,001, of which 46 of durability |
+| `zombie`, 3 log buckets, 41009, mutant `existing-copy-confirms` | bde43e70 | 102,144 | 1 | 8.3 s | 21, of which 12 of fencing |
+| `retention`, 41001 | bde43e70 | 723,554 | 7 | 50.2 s; a suspension lasts 30 s | 0 |
+| `faults`, 41002 | bde43e70 | 528,291 | 56 | 7.9 s | 0 |
+| `zombie`, 41003 | bde43e70 | 114,334 | 1 | 5.9 s | 0 |
+| `buckets`, 41004 | bde43e70 | 751,314 | 71 | 27.8 s | 0 |
+| `zombie`, 3 log buckets, 41005 | bde43e70 | 132,789 | 1 | 7.4 s | 0 |
+| Upgrade, 41006: SIGKILL, one bucket | bde43e70 | 498,424 | | 14.3 s | 0 |
+| `buckets`, 41007 | bde43e70 | 628,249 | 68 | 24.4 s | 0 |
+| Upgrade, 41010: SIGTERM, two buckets | bde43e70 | 412,981 | | 22.8 s | 0 |
+| `buckets`, no log bucket, 41011 | aec04704 | 317,410 | 73 | 13.7 s | 0 |
+| `buckets`, 1 log bucket, 41012 | aec04704 | 485,586 | 71 | 9.2 s | 0 |
+| `faults`, 41013 | b0420f7e | 628,474 | 57 | 14.6 s | 0 |
+| `buckets`, 41014 | b0420f7e | 815,496 | 71 | 20.1 s | **The verifier failed** before its listing; 0 up to and including the read-back |
+| `retention`, 42001 | 43be488a | 621,093 | 7 | 43.7 s; a suspension lasts 30 s | 0 |
+| `faults`, 42002 | 43be488a | 426,370 | 55 | 15.0 s | 0 |
+| Upgrade, 42003: SIGKILL, two buckets | 43be488a | 571,044 | | 16.7 s | 0 |
+| `zombie`, 42004 | 43be488a | 108,205 | 1 | 8.0 s | 0 |
+| `buckets`, 42005 | d76d4489 | 668,667 | 69 | 26.7 s | 0 |
+| `buckets`, 42006 | d76d4489 | 601,053 | 63 | 11.4 s | **A node exited**; 13 for the missing read-back, and no other |
+| `zombie`, 3 log buckets, 42007 | d76d4489 | 113,199 | 1 | 7.3 s | 0 |
+
+**42006: a starting node exits if a format bucket fails for a few seconds (open).** A node restarted while bucket 1 answered 500
+for 5 s, and exited with `GET buckets/V4 ... failed: HTTP 500`. It also printed an uncaught `RejectedExecutionException` of a journal writer,
+probably the warm-up's. The run ended before the loss of the log bucket and the read-back. The manual says that a node needs all format buckets
+to start, and systemd restarts it, but the node should wait for the bucket instead. Until it does, `verify buckets` fails whenever the two faults
+coincide, as they did in three of the seven full runs with three log buckets.
+
+An uncommitted patch made the scenario restart a node after exactly that error. A review rejected it, because it excuses an exit that had
+failed the run. Its runs on d76d4489 are further evidence about the data, and do not replace 42006:
+
+| Run with that patch | History entries | Faults | Longest call | Such exits | Violations |
+|---|---|---|---|---|---|
+| `buckets`, 42006 again | 727,484 | 70 | 18.2 s | 1 | 0 |
+| `buckets`, 42008 | 752,676 | 69 | 21.8 s | 1 | 0 |
+| `buckets`, no log bucket, 42009, 60 s, 7 segments; an extra rule forced the exit | 151,177 | 39 | 8.3 s | 2 | 0 |
+
+**41014: two concurrent changes of the verifier conflicted (fixed in d76d4489).** The check of named seals looked for the cluster record
+in the log buckets too. It now opens only the format buckets, and expects no seal in the bucket that the scenario has lost. A second engineer
+reviewed that.
+
+**`buckets` is close to the 30 s limit.** Its loss of all nodes counts as latency. In the three runs that were examined, the cold JVMs took
+about 12 to 23 s to start, and the takeovers 0.7 to 2.0 s. The eight latency violations of 41008 have that cause, not the mutation. The limit is unchanged.
