@@ -76,3 +76,25 @@ Unmodified workloads, run in rotation. All 15 runs were valid, at the full rate,
 
 Every run meets its workload's targets, except the third of zonal-log: a steady p99 of 60.4 against 60.
 With several buckets, `peakStoreConnections` is the sum of their peaks. takeover-storm was not run.
+
+## 29861ca against d76d4489
+
+The commits alternated. fleet-slice is unmodified. hot-container is shortened from 25 s to 8 s of load, with its move at 4 s,
+so it cannot show a backlog that takes longer to build. All 12 runs were valid, at the full rate, with 0 violations.
+
+| Field | fleet-slice, 29861ca | fleet-slice, d76d4489 | hot-container, 29861ca | hot-container, d76d4489 |
+|---|---|---|---|---|
+| `mbPerCpuSecond` | 163.9, 166.7, 169.6 | 169.9, 171.1, 158.3 | 248, 303, 267 | 282, 267, 276 |
+| `appendsPerCpuSecond` | 20278, 20630, 20987 | 21022, 21166, 19590 | 406, 497, 437 | 463, 437, 452 |
+| `ackP50Ms` | 134, 134, 134 | 134, 134, 134 | 270, 266, 272 | 274, 273, 269 |
+| `ackP99Ms` | 243, 246, 243 | 242, 241, 242 | 848, 637, 690 | 684, 595, 633 |
+| `plannedStallP99Ms` | 386, 431, 399 | 306, 330, 326 | 952, 858, 834 | 834, 980, 821 |
+| `putsPerGB` | 2358, 2356, 2358 | 2413, 2419, 2418 | 402, 413, 403 | 359, 363, 371 |
+| `getsPerGB` | 336, 328, 314 | 510, 483, 504 | 123, 122, 119 | 281, 283, 277 |
+| `requestDollarsPerTB` | 12.0, 12.0, 12.0 | 12.4, 12.4, 12.4 | 2.1, 2.1, 2.1 | 1.9, 1.9, 2.0 |
+| `peakNodeRssMB` | 1465, 1860, 1732 | 1326, 1286, 1345 | 1581, 1461, 1353 | 1205, 1220, 1240 |
+| `settleSeconds` | 7.7, 7.1, 7.6 | 6.1, 4.6, 4.8 | 2.5, 2.5, 2.5 | 3.8, 3.8, 4.1 |
+
+CPU efficiency shows no gain: the ratio of fleet-slice's medians is 1.02, and the ranges overlap. RSS and fleet-slice's planned
+stall are lower. GETs per GB are 1.5 and 2.3 times as high. The virtual CPUs waited for the host for 95, 35 and 85 s in the
+rounds of 29861ca, and 46, 44 and 47 s in those of d76d4489. small-appends and replay were not run.
