@@ -62,3 +62,8 @@ so differences under about 50 µs are noise. The three indented variants were un
 The latest `Date` header plus the time since its arrival is wrong after a pause: a response that is read 30 s late
 sets the estimate back by 30 s, commits get early times, and retention deletes early. `StoreClock` treats each response
 as an interval, and moves back only when a response contradicts the estimate.
+
+## The request head as text
+
+A profile of a quarter slice on a shared machine gave the signer and `HttpRequestEncoder` 1.1% of a node's CPU time each. The signer already formats
+every header, so it now builds the head as text, and the encoder is gone. This reverses a decision in the table above. Its gain was not measured alone.
