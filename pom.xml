@@ -27,6 +27,7 @@
     <module>emulator</module>
     <module>localcluster</module>
     <module>cli</module>
+    <module>testing/knownbug</module>
     <module>testing/simulator</module>
     <module>testing/harness</module>
     <module>testing/verifier</module>
@@ -98,6 +99,11 @@
       <dependency>
         <groupId>io.epochstore</groupId>
         <artifactId>epochstore-objectstore</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstore</groupId>
+        <artifactId>epochstore-knownbug</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

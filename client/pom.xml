@@ -34,5 +34,10 @@
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-knownbug</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

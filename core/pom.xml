@@ -60,5 +60,10 @@
       <artifactId>HdrHistogram</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-knownbug</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -86,6 +86,11 @@
       <artifactId>epochstore-emulator</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-knownbug</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -100,6 +100,11 @@
       <artifactId>jqwik</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-knownbug</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -36,6 +36,11 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-knownbug</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
