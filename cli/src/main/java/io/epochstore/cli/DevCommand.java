@@ -1,14 +1,25 @@
 package io.epochstore.cli;
 
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.core.bucket.StoreOwnership;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.BucketRecords;
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.localcluster.LocalNode;
 import io.epochstore.localcluster.StoreSpec;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -55,7 +66,9 @@ final class DevCommand implements Callable<Integer> {
         ClusterSpec spec = ClusterSpec.of(
                         dataDirectory, new StoreSpec.Emulated(profile, /* durable= */ true), nodeCount, containerCount)
                 .withFirstNodePort(port);
-        try (LocalCluster cluster = LocalCluster.start(spec)) {
+        try (LocalCluster cluster = LocalCluster.startWithoutNodes(spec)) {
+            acceptDataDirectory(cluster.getStoreUri());
+            cluster.startNodes();
             PrintWriter output = command.commandLine().getOut();
             output.println("nodes  " + String.join(",", cluster.getNodeAddresses()));
             output.println("status " + fetchStatusUrl(cluster.getNodeAddresses().getFirst()));
@@ -66,6 +79,25 @@ final class DevCommand implements Callable<Integer> {
             output.flush();
             reportExitsUntilNoNodeRuns(cluster);
             return 1;
+        }
+    }
+
+    /**
+     * The directory is the whole cluster, and its ZooKeeper starts empty, so a copied directory or a new port needs no {@code
+     * accept-restore}. Added buckets are outside the directory, so a store that has any gets the checks of the nodes.
+     */
+    private static void acceptDataDirectory(String storeUri) {
+        Environment environment = SystemEnvironment.create();
+        try (S3Stores stores =
+                S3Stores.open(StoreUri.parseList(storeUri), environment, ByteBufAllocator.DEFAULT, "dev")) {
+            List<ObjectStore> buckets = stores.getRetryingBuckets();
+            ClusterRecord cluster = ClusterRecord.load(buckets);
+            BucketRecord latest = new BucketRecords(stores.getRetryingStore(), cluster).readLatest();
+            if (latest.addedBuckets().isEmpty()) {
+                var ownership = new StoreOwnership(cluster, buckets, stores::openBucket, environment);
+                var _ = ownership.establishStoreId(latest, _ -> true, _ -> true, _ -> {});
+                var _ = ownership.recordAcceptance(latest);
+            }
         }
     }
 

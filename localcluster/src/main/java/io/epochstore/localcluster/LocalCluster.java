@@ -1,8 +1,11 @@
 package io.epochstore.localcluster;
 
+import com.google.common.primitives.Ints;
 import io.epochstore.runtime.network.LoopbackPorts;
 import io.grpc.InsecureChannelCredentials;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -233,7 +236,13 @@ public final class LocalCluster implements AutoCloseable {
         long preallocatedMb = store.preallocatedMb()
                 / (index < store.chunkBucketCount() ? store.chunkBucketCount() : STORED_PER_LOG_BYTE);
         List<String> arguments = new ArrayList<>(List.of(
-                "emulator", "--port", "0", "--profile", store.profile(), "--bucket", BUCKET + formatSuffix(index)));
+                "emulator",
+                "--port",
+                store.durable() ? chooseDurablePort(index) : "0",
+                "--profile",
+                store.profile(),
+                "--bucket",
+                BUCKET + formatSuffix(index)));
         arguments.addAll(
                 store.durable()
                         ? List.of(
@@ -254,6 +263,22 @@ public final class LocalCluster implements AutoCloseable {
                 List.of(),
                 cores.getSharedCores(),
                 addListenerArguments(arguments));
+    }
+
+    /** Bucket records and owner records contain the endpoint, so a durable emulator keeps its port while that is free. */
+    private String chooseDurablePort(int index) {
+        Path file = spec.directory().resolve("store" + formatSuffix(index) + ".port");
+        try {
+            Integer previous =
+                    Files.exists(file) ? Ints.tryParse(Files.readString(file).strip()) : null;
+            String port = Integer.toString(
+                    previous != null && LoopbackPorts.isPortFree(previous) ? previous : LoopbackPorts.findFreePort());
+            Files.createDirectories(spec.directory());
+            Files.writeString(file, port);
+            return port;
+        } catch (IOException e) {
+            throw new ClusterException("cannot update " + file, e);
+        }
     }
 
     private List<String> addListenerArguments(List<String> arguments) {

@@ -59,4 +59,9 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     public String getEndpoint() {
         return delegate.getEndpoint();
     }
+
+    @Override
+    public String getUri() {
+        return delegate.getUri();
+    }
 }

@@ -39,6 +39,12 @@ public final class InMemoryObjectStore implements ObjectStore {
         return objects;
     }
 
+    /** Adds the objects of {@code source} with their creation times, as a disk snapshot does. */
+    public void loadSnapshot(InMemoryObjectStore source) {
+        objects.putAll(source.objects);
+        creationTimesMillis.putAll(source.creationTimesMillis);
+    }
+
     @Override
     public CreateResult create(String key, ByteBuf content) {
         checkArgument(content.isReadable(), "content of %s is empty", key);

@@ -98,6 +98,11 @@ public interface ObjectStore {
         return "";
     }
 
+    /** Returns a URI of a single bucket that includes its endpoint, whichever setting supplied that. */
+    default String getUri() {
+        return getName();
+    }
+
     /** Returns whether {@code key} exists. Uses GET, since a HEAD response cannot tell a missing key from a missing bucket. */
     default boolean exists(String key) {
         Optional<ObjectContent> content = read(key, ByteRange.of(0, 1));

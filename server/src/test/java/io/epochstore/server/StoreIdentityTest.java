@@ -9,7 +9,7 @@ import io.epochstore.client.EpochstoreClient;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.EnsembleRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
-import io.epochstore.objectstore.ByteRange;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ObjectStore;
@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -109,7 +108,7 @@ class StoreIdentityTest {
         cluster.startNode("node-0");
         appendText("node-0", "B");
         cluster.getNode("node-0").drainAndClose();
-        startNode("node-0", replicateBucket("proxy"), "unnamed");
+        startNode("node-0", exposeAtEndpoint(cluster.getStore(), "http://proxy"), "unnamed");
 
         assertThat(readText("node-0")).isEqualTo("AB");
     }
@@ -173,16 +172,69 @@ class StoreIdentityTest {
         cluster.getNode("node-0").close();
         byte[] content = requireNonNull(cluster.getStore().getObjects().remove(ClusterRecord.KEY));
         cluster.getStore().create(ClusterRecord.KEY, Unpooled.wrappedBuffer(content));
-        ObjectStore proxy = new ForwardingObjectStore(cluster.getStore()) {
-            @Override
-            public String getEndpoint() {
-                return "http://proxy";
-            }
-        };
+        ObjectStore proxy = exposeAtEndpoint(cluster.getStore(), "http://proxy");
 
         startNode("node-0", proxy, "unnamed");
 
         assertThat(readText("node-0")).isEqualTo("A");
+    }
+
+    @Test
+    void recentSnapshotAtAnotherEndpointWaitsForAcceptanceAfterCrash() {
+        cluster.getNode("node-0").close();
+        cluster.closeOriginalEndpoint();
+        startNode("node-0", replicateBucket("http://replica"), "unnamed");
+        awaitConflict("node-0", "did not stop gracefully");
+
+        callNode("node-0", client -> client.getAdmin().acceptRestore());
+
+        assertThat(readText("node-0")).isEqualTo("A");
+    }
+
+    @Test
+    void oldCopyWithEmptyZooKeeperWaitsForAcceptance() throws IOException {
+        InMemoryObjectStore copy = copyBucket();
+        appendText("node-0", "B");
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", copy, ensemble);
+            awaitConflict("other", "has no evidence");
+
+            callNode("other", client -> client.getAdmin().acceptRestore());
+
+            assertThat(readText("other")).isEqualTo("A");
+            cluster.getNode("other").close();
+        }
+    }
+
+    @Test
+    void snapshotWithTheAddedBucketOfTheOriginalIsNotAccepted() throws IOException {
+        cluster.addLogBucket();
+        cluster.closeOriginalEndpoint();
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", replicateBucket("http://replica"), ensemble);
+            awaitConflict("other", "may be a snapshot");
+
+            assertThatThrownBy(
+                            () -> callNode("other", client -> client.getAdmin().acceptRestore()))
+                    .hasMessageContaining("bucket relocate");
+            cluster.getNode("other").close();
+        }
+    }
+
+    @Test
+    void oldSnapshotAtTheOriginalEndpointDoesNotServeWithEmptyZooKeeper() throws IOException {
+        ObjectStore snapshot = replicateBucket("");
+        appendText("node-0", "B");
+        cluster.getNode("node-0").close();
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", snapshot, ensemble);
+            boolean serves = cluster.getNode("other").awaitAdmission(TIMEOUT);
+
+            KnownBug.expectFailure(
+                    "bug-snapshot-at-original-endpoint",
+                    () -> assertThat(serves ? readText("other") : "refused").isIn("AB", "refused"));
+            cluster.getNode("other").close();
+        }
     }
 
     @Test
@@ -260,22 +312,21 @@ class StoreIdentityTest {
 
     /** Returns a copy at {@code endpoint} that preserves the creation times, as a disk snapshot does. */
     private ObjectStore replicateBucket(String endpoint) {
-        var creationTimeMillis = new AtomicLong();
-        var replica = new InMemoryObjectStore(
-                () -> creationTimeMillis.get() == 0 ? System.currentTimeMillis() : creationTimeMillis.get());
-        for (String key : cluster.getStore().getObjects().keySet()) {
-            cluster.getStore().read(key, ByteRange.all()).ifPresent(content -> {
-                try (content) {
-                    creationTimeMillis.set(content.creationTimeMillis());
-                    replica.create(key, content.bytes());
-                }
-            });
-        }
-        creationTimeMillis.set(0);
-        return new ForwardingObjectStore(replica) {
+        var replica = new InMemoryObjectStore();
+        replica.loadSnapshot(cluster.getStore());
+        return exposeAtEndpoint(replica, endpoint);
+    }
+
+    private static ObjectStore exposeAtEndpoint(ObjectStore bucket, String endpoint) {
+        return new ForwardingObjectStore(bucket) {
             @Override
             public String getEndpoint() {
                 return endpoint;
+            }
+
+            @Override
+            public String getUri() {
+                return endpoint + super.getUri();
             }
         };
     }

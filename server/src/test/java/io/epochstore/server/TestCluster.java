@@ -72,6 +72,7 @@ final class TestCluster implements AutoCloseable {
     private final EpochstoreClient client;
     private final TestEnsemble zooKeeper;
     private final ByteBufAllocator allocator;
+    private volatile boolean originalEndpointClosed;
     private volatile Consumer<String> createInterceptor = _ -> {};
 
     record Size(int nodeCount, int containerCount, int zooKeeperCount, int eventLoopCount) {}
@@ -166,15 +167,30 @@ final class TestCluster implements AutoCloseable {
                         config,
                         clusterRecord,
                         List.of(bucket),
-                        _ -> logBucket,
+                        this::openBucket,
                         new EventLoopPool("event-loop", eventLoopCount),
                         allocator));
     }
 
     /** Adds a log bucket, which the epochs of later nodes use. */
     void addLogBucket() {
-        new BucketEditor(clusterRecord, List.of(getStore()), _ -> logBucket, SystemEnvironment.create())
+        new BucketEditor(clusterRecord, List.of(getStore()), this::openBucket, SystemEnvironment.create())
                 .changeBuckets(BucketRecord.Role.LOG, List.of("log"), List.of());
+    }
+
+    /** Makes the URI of {@link #getStore} unreachable for the nodes that use another endpoint. */
+    void closeOriginalEndpoint() {
+        originalEndpointClosed = true;
+    }
+
+    private ObjectStore openBucket(String uri) {
+        if (uri.equals("log")) {
+            return logBucket;
+        }
+        if (originalEndpointClosed || !uri.equals(store.getUri())) {
+            throw new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, "cannot connect to " + uri);
+        }
+        return store;
     }
 
     void isolateFromStore(String nodeId) {

@@ -96,13 +96,18 @@ public final class BucketCommands {
     void relocateBucket(
             @Mixin StoreOption store,
             @Mixin ResultPrinter printer,
-            @Parameters(paramLabel = "INDEX", description = "The added bucket.") int index,
+            @Option(
+                            names = "--take-over",
+                            description =
+                                    "Use the bucket although it may belong to another store. Stop all nodes of that store first, permanently.")
+                    boolean takeOver,
+            @Parameters(paramLabel = "INDEX", description = "The bucket.") int index,
             @Parameters(paramLabel = "URI", description = "Its new location.") String uri) {
         printBuckets(
                 editBuckets(
                         store,
                         (editor, _) ->
-                                editor.relocateBucket(index, StoreUri.parse(uri).toString())),
+                                editor.relocateBucket(index, StoreUri.parse(uri).toString(), takeOver)),
                 List.of(),
                 store,
                 printer);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.core.bucket.MonitoredBuckets;
+import io.epochstore.core.bucket.StoreOwnership;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.ClusterRecord;
@@ -74,6 +75,12 @@ record ClusterStore(
                     "bucket %s is unreachable; restore it, or run 'epochstore bucket replace' if it is a lost log bucket",
                     index);
         }
+    }
+
+    /** Throws if the store may be a copy that names a bucket of its original, for a command that writes. */
+    void requireOwnBuckets() {
+        new StoreOwnership(cluster, stores.getRetryingBuckets(), stores::openBucket, environment)
+                .verifyWritable(buckets.getRecord());
     }
 
     Optional<ClusterRecord> readIntent() {

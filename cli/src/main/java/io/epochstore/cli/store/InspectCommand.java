@@ -9,6 +9,7 @@ import io.epochstore.core.format.layout.BucketRecords;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
+import io.epochstore.core.format.layout.OwnerRecords;
 import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
 import java.lang.reflect.RecordComponent;
@@ -48,6 +49,13 @@ public final class InspectCommand implements Runnable {
                 when key.startsWith(RetentionPauseRecords.KEY_PREFIX) ->
                     printContent(new RetentionPauseRecords(
                                     source.objects(), source.cluster().clusterId())
+                            .readRecord(key)
+                            .orElseThrow(this::createNotFoundError));
+                case String key
+                when key.startsWith(OwnerRecords.KEY_PREFIX) ->
+                    printContent(new OwnerRecords(
+                                    source.stores().getRetryingBuckets().getFirst(),
+                                    source.cluster().clusterId())
                             .readRecord(key)
                             .orElseThrow(this::createNotFoundError));
                 case String key

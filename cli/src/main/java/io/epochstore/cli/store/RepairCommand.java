@@ -85,6 +85,9 @@ public final class RepairCommand implements Runnable {
         var options = new RepairOptions(sampling.toFsckOptions(), keys, dryRun, releaseQuarantine);
         try (ClusterStore target = ClusterStore.open(store, "repair")) {
             target.requireActiveBuckets();
+            if (!dryRun) {
+                target.requireOwnBuckets();
+            }
             int containerCount = target.cluster().containerCount();
             List<Integer> selected = selectContainers(keys, containerCount);
             var repair = new Repair(

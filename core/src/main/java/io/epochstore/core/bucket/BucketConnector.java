@@ -1,6 +1,9 @@
 package io.epochstore.core.bucket;
 
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.scheduler.StoreSession;
+import io.epochstore.runtime.Environment;
 
 /** Opens the added buckets of a cluster. Thread-safe. */
 @FunctionalInterface
@@ -12,4 +15,9 @@ public interface BucketConnector {
 
     /** Returns the bucket at {@code uri}, which makes a single attempt for each call. Calls with one URI share connections. */
     ObjectStore openBucket(String uri);
+
+    /** Like {@link #openBucket}, with bounded retries. */
+    default ObjectStore openRetryingBucket(String uri, Environment environment) {
+        return StoreSession.openStandalone(openBucket(uri), environment, RetryPolicy.BOUNDED);
+    }
 }

@@ -3,6 +3,7 @@ package io.epochstore.core.bucket;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import io.epochstore.core.bucket.StoreOwnership.Status;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
@@ -10,20 +11,22 @@ import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.BucketRecords;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.OwnerRecord.Lineage;
+import io.epochstore.core.format.layout.OwnerRecords;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ProbeObjects;
-import io.epochstore.objectstore.RetryPolicy;
-import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Environment;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Changes a cluster's buckets, each time by creating the next {@link BucketRecord}. Every change may be repeated, and may
@@ -34,7 +37,10 @@ public final class BucketEditor {
     public static final Set<Integer> LOG_BUCKET_COUNTS = Set.of(0, 1, 3);
 
     private final BucketRecords records;
+    private final List<String> formatUris;
     private final OriginCheck originCheck;
+    private final StoreOwnership storeOwnership;
+    private final AddedBucketOwnership addedOwnership;
     private final BucketConnector connector;
     private final Environment environment;
 
@@ -45,7 +51,10 @@ public final class BucketEditor {
             BucketConnector connector,
             Environment environment) {
         this.records = new BucketRecords(BucketRouter.of(formatBuckets, environment.scheduler()), cluster);
-        this.originCheck = new OriginCheck(formatBuckets.getFirst(), environment.scheduler());
+        this.formatUris = formatBuckets.stream().map(ObjectStore::getUri).toList();
+        this.originCheck = new OriginCheck(formatBuckets.getFirst(), connector, environment);
+        this.storeOwnership = new StoreOwnership(cluster, formatBuckets, connector, environment);
+        this.addedOwnership = new AddedBucketOwnership(cluster, formatBuckets.getFirst(), connector, environment);
         this.connector = connector;
         this.environment = environment;
     }
@@ -57,7 +66,6 @@ public final class BucketEditor {
     /** Adds the empty buckets at {@code uris}, and begins the retirement of the log buckets {@code retiringIndexes}. */
     public BucketRecord changeBuckets(Role role, List<String> uris, List<Integer> retiringIndexes) {
         return updateRecord((base, buckets) -> {
-            originCheck.verifyRecord(base);
             for (int index : retiringIndexes) {
                 AddedBucket bucket = requireAddedBucket(base, index);
                 checkArgument(
@@ -80,13 +88,22 @@ public final class BucketEditor {
                     base.getBucketCount() + newUris.size() <= BucketLayout.MAX_BUCKETS,
                     "a cluster has at most %s buckets",
                     BucketLayout.MAX_BUCKETS);
+            UUID storeId = storeOwnership.establishStoreId(base, _ -> false, _ -> false, Status::verifyKnown);
+            var _ = addedOwnership.verifyRecord(createSuccessor(base, buckets));
             for (String uri : newUris) {
                 UUID id = establishIdentity(uri);
                 checkArgument(
                         buckets.stream().noneMatch(other -> other.id().equals(id)),
                         "%s is a bucket of this cluster under another URI, or a copy of one",
                         uri);
-                buckets.add(new AddedBucket(id, role, State.ACTIVE, uri, originCheck.readOrigin()));
+                claimBucket(
+                        uri,
+                        storeId,
+                        owner -> checkArgument(
+                                owner.latest().isEmpty(),
+                                "%s was added to another store of this cluster: its original, or a copy. Use another bucket",
+                                uri));
+                buckets.add(new AddedBucket(id, role, State.ACTIVE, uri, originCheck.readOrigin(), storeId));
             }
         });
     }
@@ -101,29 +118,120 @@ public final class BucketEditor {
     }
 
     /**
-     * Records, in a copy of the store, that its added bucket {@code index} is at {@code uri}. No node starts on that copy before
-     * this change, so none can still use the previous URI.
+     * Records, in a copy of the store, that its bucket {@code index} is at {@code uri}. That is possible until nodes serve
+     * from the copy, so none can still use the previous URI.
+     *
+     * @param takeOver the operator's statement that no other store will use that bucket again, and that no node runs
      */
-    public BucketRecord relocateBucket(int index, String uri) {
+    public BucketRecord relocateBucket(int index, String uri, boolean takeOver) {
         return updateRecord((base, buckets) -> {
-            AddedBucket bucket = requireAddedBucket(base, index);
-            if (originCheck.isOriginal(bucket.origin())) {
+            ObjectStore target = openBucket(uri);
+            if (takeOver && index >= 0 && index < base.formatBucketCount()) {
                 checkArgument(
-                        bucket.uri().equals(uri),
-                        "nodes may be using bucket %s at %s; it can move only with a copy of the whole store",
+                        target.getUri().equals(formatUris.get(index)),
+                        "the store lists bucket %s at %s",
                         index,
-                        bucket.uri());
+                        formatUris.get(index));
+                var _ = storeOwnership.establishStoreId(base, _ -> false, _ -> true, _ -> {});
                 return;
             }
+            AddedBucket entry = requireAddedBucket(base, index);
+            checkArgument(entry.state() != State.RETIRED, "bucket %s is retired, and needs no relocation", index);
             checkArgument(
-                    records.readIdentity(openBucket(uri)).equals(Optional.of(bucket.id())),
-                    "%s is neither bucket %s nor a copy of it",
+                    records.readIdentity(target).equals(Optional.of(entry.id())),
+                    "%s is neither bucket %s nor a copy of it; for a lost log bucket, run 'epochstore bucket replace'",
                     uri,
                     index);
-            buckets.set(
-                    index - base.formatBucketCount(),
-                    new AddedBucket(bucket.id(), bucket.role(), bucket.state(), uri, originCheck.readOrigin()));
+            boolean hasMovedWithStore = sharesServer(target) && originCheck.hasOrigin(entry.origin());
+            UUID storeId = storeOwnership.establishStoreId(base, _ -> false, _ -> false, status -> {
+                if (!takeOver && !hasMovedWithStore) {
+                    status.verifyKnown();
+                }
+                // A refused command must not change the id of a store that may be the original.
+                if (!takeOver && status.relation() == Relation.UNKNOWN) {
+                    verifyUnowned(addedOwnership.readOwner(target), entry, hasMovedWithStore);
+                }
+            });
+            boolean isRelocated = !addedOwnership.listUnrelocated(base).contains(index);
+            checkArgument(
+                    !isRelocated || entry.uri().equals(uri) || isUnaccepted(),
+                    "nodes may be using bucket %s at %s; it can move only with a copy of the whole store",
+                    index,
+                    entry.uri());
+            boolean isRecorded = isRelocated && entry.uri().equals(uri);
+            // Without an owner record, a bucket belongs to the store that added it.
+            boolean hasAddedBucket = isRecorded
+                    || Optional.ofNullable(entry.storeId())
+                            .or(() -> storeOwnership.inferStoreId(entry.origin()))
+                            .equals(Optional.of(storeId));
+            claimBucket(uri, storeId, owner -> {
+                if (!takeOver && (owner.latest().isPresent() || !hasAddedBucket)) {
+                    verifyUnowned(owner, entry, hasMovedWithStore);
+                }
+            });
+            if (!isRecorded) {
+                buckets.set(
+                        index - base.formatBucketCount(),
+                        new AddedBucket(
+                                entry.id(), entry.role(), entry.state(), uri, originCheck.readOrigin(), storeId));
+            }
         });
+    }
+
+    /**
+     * Throws unless the bucket of {@code owner} is a copy that no store has claimed.
+     *
+     * @param hasMovedWithStore whether one server has it and the first format bucket, with their original names and creation
+     *     times. That server is then a snapshot of both, or has the originals of both
+     */
+    private void verifyUnowned(BucketOwner owner, AddedBucket entry, boolean hasMovedWithStore) {
+        ObjectStore target = owner.check().bucket();
+        Relation relation = owner.latest()
+                .map(recorded -> owner.check().findRelation(recorded.origin(), recorded.uris()))
+                .orElseGet(() -> {
+                    ObjectStore original = connector.openBucket(entry.uri());
+                    return original.getName().equals(target.getName())
+                            ? owner.check().findRelation(List.of(original.getUri()))
+                            : Relation.COPY;
+                });
+        if (!relation.mayBeSeparate()) {
+            throw AddedBucketOwnership.newForeignBucketError(target.getUri());
+        }
+        checkArgument(
+                relation == Relation.COPY || hasMovedWithStore,
+                "%s may be the bucket of another store, whose recorded endpoint does not answer. If it is a copy, or that"
+                        + " store will never run again, pass --take-over",
+                target.getUri());
+    }
+
+    private boolean sharesServer(ObjectStore bucket) {
+        String server = URI.create(bucket.getEndpoint()).getAuthority();
+        return server != null
+                && server.equals(URI.create(originCheck.bucket().getEndpoint()).getAuthority());
+    }
+
+    private boolean isUnaccepted() {
+        return addedOwnership
+                .readOwner(originCheck.bucket())
+                .latest()
+                .filter(store -> store.lineage() == Lineage.UNACCEPTED_COPY)
+                .isPresent();
+    }
+
+    /** Records {@code storeId} in the bucket at {@code uri}. If it is not yet the owner, {@code verifier} may refuse. */
+    private void claimBucket(String uri, UUID storeId, Consumer<BucketOwner> verifier) {
+        ObjectStore bucket = openBucket(uri);
+        while (true) {
+            BucketOwner owner = addedOwnership.readOwner(bucket);
+            if (!owner.belongsTo(storeId)) {
+                verifier.accept(owner);
+            } else if (owner.latest().orElseThrow().uris().contains(bucket.getUri())) {
+                return;
+            }
+            if (owner.tryRecord(storeId, Lineage.ORIGINAL, List.of())) {
+                return;
+            }
+        }
     }
 
     /** {@code change} modifies a list of the added buckets of the latest record, again if another editor was first. */
@@ -133,6 +241,10 @@ public final class BucketEditor {
             List<AddedBucket> buckets = new ArrayList<>(base.addedBuckets());
             change.accept(base, buckets);
             if (buckets.equals(base.addedBuckets())) {
+                // An interrupted change may have stored the record without its copy.
+                if (base.number() > 0) {
+                    var _ = records.tryCreate(base);
+                }
                 return base;
             }
             BucketRecord next = createSuccessor(base, buckets);
@@ -180,12 +292,19 @@ public final class BucketEditor {
     private UUID establishIdentity(String uri) {
         ObjectStore bucket = openBucket(uri);
         var _ = records.readIdentity(bucket);
-        for (ListPage.Entry object : bucket.list("", null).objects()) {
-            checkArgument(
-                    object.key().equals(ClusterRecord.KEY) || ProbeObjects.isProbeKey(object.key()),
-                    "%s is not empty",
-                    uri);
-        }
+        String cursor = null;
+        do {
+            ListPage page = bucket.list("", cursor);
+            for (ListPage.Entry object : page.objects()) {
+                checkArgument(
+                        object.key().equals(ClusterRecord.KEY)
+                                || object.key().startsWith(OwnerRecords.KEY_PREFIX)
+                                || ProbeObjects.isProbeKey(object.key()),
+                        "%s is not empty",
+                        uri);
+            }
+            cursor = page.nextCursor();
+        } while (cursor != null);
         records.createIdentity(
                 bucket,
                 new UUID(environment.random().nextLong(), environment.random().nextLong()));
@@ -195,6 +314,6 @@ public final class BucketEditor {
     }
 
     private ObjectStore openBucket(String uri) {
-        return StoreSession.openStandalone(connector.openBucket(uri), environment, RetryPolicy.BOUNDED);
+        return connector.openRetryingBucket(uri, environment);
     }
 }

@@ -54,7 +54,12 @@ public final class MonitoredBuckets implements BucketDirectory {
     private final ObjectStore store;
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(MAX_BUCKETS);
 
+    private final AddedBucketOwnership ownership;
+
     private volatile BucketRecord record;
+
+    /** The retiring buckets of {@link #record} that belong to the original of this store. */
+    private volatile List<Integer> unrelocatedBuckets = List.of();
 
     private long tickCount;
     private CompletableFuture<?> recordPoll = CompletableFuture.completedFuture(null);
@@ -80,6 +85,7 @@ public final class MonitoredBuckets implements BucketDirectory {
             entries.set(index, new Entry(new MonitoredBucket(formatBuckets.get(index), environment), null));
         }
         this.store = new BucketRouter(this, this::getBucket, environment.scheduler());
+        this.ownership = new AddedBucketOwnership(cluster, addRetries(getBucket(0)), connector, environment);
     }
 
     /**
@@ -104,6 +110,25 @@ public final class MonitoredBuckets implements BucketDirectory {
             unverified.removeIf(index -> getEntry(index).isVerified() && isReachable(index));
         }
         return unverified;
+    }
+
+    /** Each of {@code formatBuckets} retries its requests, and blocks through {@code scoped}. */
+    public StoreOwnership createStoreOwnership(List<ObjectStore> formatBuckets, Environment scoped) {
+        return new StoreOwnership(cluster, formatBuckets, connector, scoped);
+    }
+
+    /**
+     * Returns whether bucket {@code index} is retired or records this store as its owner, which it does from now on if it
+     * had no owner. Blocks.
+     *
+     * @throws BucketOwnershipException if it records another owner
+     */
+    public boolean tryProtectBucket(int index) {
+        return record.isRetired(index)
+                || unrelocatedBuckets.contains(index)
+                || record.findAddedBucket(index)
+                        .map(ownership::tryProtectBucket)
+                        .orElse(true);
     }
 
     /** Returns the store that consists of all buckets. It makes a single attempt for each call. */
@@ -299,7 +324,7 @@ public final class MonitoredBuckets implements BucketDirectory {
     }
 
     private void installRecord(BucketRecord next) {
-        new OriginCheck(addRetries(getBucket(0)), environment.scheduler()).verifyRecord(next);
+        List<Integer> unrelocated = ownership.verifyRecord(next);
         synchronized (this) {
             if (next.number() > record.number()) {
                 for (int index = 0; index < next.getBucketCount(); index++) {
@@ -307,9 +332,20 @@ public final class MonitoredBuckets implements BucketDirectory {
                         requireNonNull(getEntry(index).verifier()).retire();
                     }
                 }
+                BucketRecord previous = record;
+                unrelocatedBuckets = unrelocated;
                 record = next;
+                for (int index = previous.formatBucketCount(); index < previous.getBucketCount(); index++) {
+                    if (unrelocated.contains(index) || !findUri(previous, index).equals(findUri(next, index))) {
+                        requireNonNull(getEntry(index).verifier()).expireVerification();
+                    }
+                }
             }
         }
+    }
+
+    private static Optional<String> findUri(BucketRecord buckets, int index) {
+        return buckets.findAddedBucket(index).map(AddedBucket::uri);
     }
 
     /** A wrong identity counts as an outage, since an operator can put the right bucket back. */
@@ -320,11 +356,15 @@ public final class MonitoredBuckets implements BucketDirectory {
             }
             AddedBucket expected = record.findAddedBucket(index)
                     .orElseThrow(() -> new IncompatibleStoreException("no bucket record lists it"));
+            if (unrelocatedBuckets.contains(index)) {
+                throw new IncompatibleStoreException(AddedBucketOwnership.describeUnrelocated(record, index));
+            }
             ObjectStore bucket = connector.openBucket(expected.uri());
             if (!new BucketRecords(store, cluster).readIdentity(bucket).equals(Optional.of(expected.id()))) {
                 throw new IncompatibleStoreException(
                         expected.uri() + " lacks the identity that it got when it was added");
             }
+            ownership.verifyOwner(expected, bucket);
             return bucket;
         } catch (IncompatibleStoreException | CorruptObjectException | IllegalArgumentException failure) {
             throw new ObjectStoreException(

@@ -56,7 +56,8 @@ class BucketEditorTest {
             assertRefused(fixture, Role.CHUNK, List.of("used"), List.of(), "not empty");
             assertRefused(fixture, Role.CHUNK, List.of("format0"), List.of(), "already belongs");
             assertThatThrownBy(() -> fixture.editor.completeRetirement(2)).hasMessageContaining("active");
-            assertThatThrownBy(() -> fixture.editor.relocateBucket(2, "copy")).hasMessageContaining("may be using");
+            assertThatThrownBy(() -> fixture.editor.relocateBucket(2, "copy", false))
+                    .hasMessageContaining("may be using");
             assertThat(fixture.editor.readRecord()).isEqualTo(expected);
         });
     }
@@ -70,8 +71,8 @@ class BucketEditorTest {
             assertThatThrownBy(() -> fixture.startNode(List.of("format-copy"))).hasMessageContaining("bucket relocate");
 
             BucketEditor editor = fixture.createEditor(List.of("format-copy"));
-            assertThatThrownBy(() -> editor.relocateBucket(1, "empty")).hasMessageContaining("nor a copy");
-            editor.relocateBucket(1, "log-copy");
+            assertThatThrownBy(() -> editor.relocateBucket(1, "empty", false)).hasMessageContaining("nor a copy");
+            editor.relocateBucket(1, "log-copy", false);
             fixture.startNode(List.of("format-copy")).getStore().create("key.b1", Unpooled.wrappedBuffer(new byte[1]));
             assertThat(fixture.getObjects("log-copy")).containsKey("key.b1");
             assertThat(fixture.getObjects("log")).doesNotContainKey("key.b1");
@@ -89,6 +90,32 @@ class BucketEditorTest {
             fixture.getObjects("format0").remove(BucketRecords.KEY_PREFIX + lostNumber);
 
             assertThat(fixture.editor.readRecord().number()).isEqualTo(5);
+        });
+    }
+
+    @Test
+    void repeatedChangeCreatesTheMissingCopyOfItsRecord() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.LOG, List.of("log"), List.of());
+            byte[] expected = fixture.getObjects("format0").remove("buckets/copy/V1");
+
+            fixture.editor.changeBuckets(Role.LOG, List.of("log"), List.of());
+
+            assertThat(fixture.getObjects("format0").get("buckets/copy/V1"))
+                    .isNotNull()
+                    .isEqualTo(expected);
+        });
+    }
+
+    @Test
+    void objectOnALaterPageOfTheListingMakesABucketNonEmpty() {
+        runScenario(1, fixture -> {
+            for (int index = 0; index < 100; index++) {
+                fixture.getObjects("used").put("probe/T" + index + "-0123456789abcdef", new byte[1]);
+            }
+            fixture.getObjects("used").put("video", new byte[1]);
+
+            assertRefused(fixture, Role.CHUNK, List.of("used"), List.of(), "not empty");
         });
     }
 

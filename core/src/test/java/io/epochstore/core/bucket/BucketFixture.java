@@ -1,5 +1,6 @@
 package io.epochstore.core.bucket;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectStore;
@@ -9,16 +10,18 @@ import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import io.epochstore.simulator.TrackingAllocator;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** A formatted cluster whose buckets are separate simulated stores. A bucket's URI is its name. */
+/** A formatted cluster whose buckets are separate simulated stores. A bucket's URI is its name, and optionally {@code @server}. */
 final class BucketFixture {
     final ClusterRecord cluster;
     final BucketEditor editor;
@@ -59,6 +62,36 @@ final class BucketFixture {
         getObjects(source).forEach((key, bytes) -> openBucket(target).create(key, Unpooled.wrappedBuffer(bytes)));
     }
 
+    void snapshotBucket(String source, String target) {
+        getStore(target).getBackingStore().loadSnapshot(getStore(source).getBackingStore());
+    }
+
+    /** Makes the URI {@code alias} reach the bucket at {@code uri}. */
+    void addAlias(String uri, String alias) {
+        stores.put(alias, getStore(uri));
+    }
+
+    /** Makes the GET with {@code readIndex}, counted from now, report its object as absent. */
+    void answerReadWith404(String uri, int readIndex) {
+        var readCount = new AtomicInteger();
+        getStore(uri)
+                .setFaultInjector(request ->
+                        request.operation() == StoreRequest.Operation.READ && readCount.getAndIncrement() == readIndex
+                                ? new StoreFault.ReportAbsent()
+                                : new StoreFault.None());
+    }
+
+    /** Makes the checks of a node with an empty ZooKeeper, whose operator accepts any restore. */
+    @CanIgnoreReturnValue
+    MonitoredBuckets startWriter(String... formatBuckets) {
+        MonitoredBuckets buckets = startNode(List.of(formatBuckets));
+        StoreOwnership ownership = buckets.createStoreOwnership(openBuckets(List.of(formatBuckets)), environment);
+        var _ = ownership.establishStoreId(
+                buckets.getRecord(), _ -> false, _ -> false, status -> status.verifyAddedBuckets(buckets.getRecord()));
+        var _ = ownership.recordAcceptance(buckets.getRecord());
+        return buckets;
+    }
+
     void setFailing(String name, boolean failing) {
         getStore(name)
                 .setFaultInjector(_ ->
@@ -91,11 +124,21 @@ final class BucketFixture {
         }
     }
 
-    ObjectStore openBucket(String name) {
-        return new ForwardingObjectStore(getStore(name).connect("node", environment, new TrackingAllocator())) {
+    ObjectStore openBucket(String uri) {
+        return new ForwardingObjectStore(getStore(uri).connect("node", environment, new TrackingAllocator())) {
             @Override
             public String getName() {
-                return name;
+                return uri.replaceFirst("@.*", "");
+            }
+
+            @Override
+            public String getEndpoint() {
+                return "http://" + (uri.contains("@") ? uri.replaceFirst(".*@", "") : "store");
+            }
+
+            @Override
+            public String getUri() {
+                return uri;
             }
         };
     }

@@ -38,7 +38,8 @@ class PlacedFixtureTest {
                             BucketRecord.Role.LOG,
                             BucketRecord.State.ACTIVE,
                             "s3://log-" + zone,
-                            new BucketRecord.Origin("s3://bucket/", List.of(1000L, 2000L))))
+                            new BucketRecord.Origin("s3://bucket/", List.of(1000L, 2000L)),
+                            null))
                     .toList());
 
     @ParameterizedTest

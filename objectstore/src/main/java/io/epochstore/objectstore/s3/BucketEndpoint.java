@@ -77,6 +77,18 @@ record BucketEndpoint(URI url, String signingName, String signingRegion) {
         return new BucketEndpoint(endpoint.url(), scheme.signingName(), scheme.signingRegion());
     }
 
+    /** Returns a URI that resolves to this endpoint, which is that of {@code uri}, without any {@link AwsSettings}. */
+    StoreUri qualifyUri(StoreUri uri) {
+        if (uri.endpoint() != null) {
+            return uri;
+        }
+        String hostPrefix = uri.bucket() + ".";
+        boolean isVirtual = url.getPath().isEmpty() && url.getAuthority().startsWith(hostPrefix);
+        URI endpoint =
+                URI.create(url.getScheme() + "://" + url.getAuthority().substring(isVirtual ? hostPrefix.length() : 0));
+        return new StoreUri(uri.bucket(), uri.prefix(), endpoint, signingRegion, isVirtual ? Addressing.VIRTUAL : null);
+    }
+
     String formatHostHeader() {
         return SdkHttpUtils.isUsingStandardPort(url.getScheme(), url.getPort())
                 ? url.getHost()

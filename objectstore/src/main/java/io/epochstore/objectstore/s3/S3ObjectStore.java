@@ -114,6 +114,11 @@ final class S3ObjectStore implements ObjectStore {
         return client.getEndpoint().url().toString();
     }
 
+    @Override
+    public String getUri() {
+        return client.getEndpoint().qualifyUri(client.getUri()).toString();
+    }
+
     private S3Call<CreateResult> newCreateCall(String key, ByteBuf content) {
         if (content instanceof ConsumableBuffer consumable) {
             consumable.startUpload(key);

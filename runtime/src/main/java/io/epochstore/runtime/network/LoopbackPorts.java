@@ -51,6 +51,15 @@ public final class LoopbackPorts {
         }
     }
 
+    /** Returns whether {@code port} was free during the call. */
+    public static boolean isPortFree(int port) {
+        try (var _ = new ServerSocket(port, /* backlog= */ 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException inUse) {
+            return false;
+        }
+    }
+
     /** If nearly all ports are ephemeral, returns those that Linux's {@code connect} takes last: it prefers the lowest port's parity. */
     static int[] listCandidates(Range<Integer> ephemeralPorts) {
         int[] outsidePorts = IntStream.rangeClosed(FIRST_PORT, LAST_PORT)

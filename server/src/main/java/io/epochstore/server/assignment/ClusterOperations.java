@@ -104,6 +104,10 @@ public final class ClusterOperations {
                     .forEach(entry ->
                             entry.clearEpoch().clearServing().clearTarget().clearHint());
         });
+    }
+
+    /** Blocks until every container serves after an accepted restore, or a timeout elapses. */
+    public void awaitReopening() {
         var _ = coordinator.awaitView(
                 view -> view.assignment().getContainersList().stream().allMatch(ContainerEntry::getServing),
                 REOPEN_TIMEOUT);

@@ -1,12 +1,15 @@
 package io.epochstore.server.identity;
 
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.bucket.StoreOwnership.Status;
 import io.epochstore.core.format.layout.BucketBehindException;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.layout.OwnerRecord;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.recovery.TakeoverBudget;
@@ -20,6 +23,8 @@ import io.epochstore.server.assignment.EpochPositions;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -55,15 +60,20 @@ final class CopyCheck {
     StoreIdentity.Builder verifyStore(ClusterView view) {
         StoreIdentity.Builder identity = view.assignment().getStoreIdentity().toBuilder();
         List<Long> creationTimes = readCreationTimes();
-        if (view.assignment().hasStoreIdentity()) {
-            if (isCopy(identity, creationTimes)) {
+        boolean hasEvidence = view.assignment().hasStoreIdentity();
+        boolean hasRecordedOrigin = hasEvidence && !isCopy(identity, creationTimes);
+        UUID storeId = establishStoreId(view, status -> {
+            if (!hasEvidence) {
+                verifyAccepted(status);
+            } else if (!hasRecordedOrigin || status.needsAcceptance() || !isRecordedStore(view, status.owner())) {
                 verifyCompleteCopy(view);
                 identity.clearCreationTimesMillis().clearEndpointHashes();
             } else if (!identity.getEndpointHashesList().contains(endpointHash)) {
-                // This is a replica that preserves creation times, or another route to the same store.
+                // A snapshot of format 3 has no owner record that would expose it.
                 verifyContainers(view, BucketBehindException.class);
             }
-        }
+        });
+        identity.setStoreId(storeId.toString());
         addAttributes(identity, creationTimes);
         return identity.clearBucketNames().addAllBucketNames(context.getBucketNames());
     }
@@ -72,22 +82,53 @@ final class CopyCheck {
      * Adds what {@code view} lacks about the store of this node, which has joined its founder. Returns false if the
      * assignment has changed since {@code view}.
      */
-    boolean tryRecordStore(ClusterView view) {
+    boolean tryRecordStore(ClusterView view, UUID storeId) {
         StoreIdentity identity = view.assignment().getStoreIdentity();
-        if (identity.getCreationTimesMillisCount() == MARKER_KEYS.size() && !needsEndpoint(identity)) {
+        if (identity.getCreationTimesMillisCount() == MARKER_KEYS.size()
+                && !needsEndpoint(identity)
+                && identity.getStoreId().equals(storeId.toString())) {
             return true;
         }
         Assignment.Builder next = view.assignment().toBuilder();
-        addAttributes(next.getStoreIdentityBuilder(), readCreationTimes());
+        addAttributes(next.getStoreIdentityBuilder().setStoreId(storeId.toString()), readCreationTimes());
         return next.getStoreIdentity().equals(identity)
                 || context.getScheduler().await(context.coordinator().compareAndSetAssignment(view, next.build()));
     }
 
-    /** Returns the bucket names, creation times and endpoints of this node's store. */
-    StoreIdentity readAttributes() {
-        StoreIdentity.Builder identity = StoreIdentity.newBuilder().addAllBucketNames(context.getBucketNames());
+    /** Returns the store id, bucket names, creation times and endpoints of this node's store, which may be a copy. */
+    StoreIdentity establishAttributes(ClusterView view) {
+        StoreIdentity.Builder identity = StoreIdentity.newBuilder()
+                .setStoreId(establishStoreId(view, _ -> {}).toString())
+                .addAllBucketNames(context.getBucketNames());
         addAttributes(identity, readCreationTimes());
         return identity.build();
+    }
+
+    private UUID establishStoreId(ClusterView view, Consumer<Status> verifier) {
+        BucketRecord buckets = context.directory().getRecord();
+        boolean isKnownEndpoint =
+                view.assignment().getStoreIdentity().getEndpointHashesList().contains(endpointHash);
+        return context.ownership()
+                .establishStoreId(
+                        buckets,
+                        owner -> isKnownEndpoint && isRecordedStore(view, owner),
+                        owner -> isRecordedStore(view, owner),
+                        status -> {
+                            status.verifyAddedBuckets(buckets);
+                            verifier.accept(status);
+                        });
+    }
+
+    private static boolean isRecordedStore(ClusterView view, OwnerRecord owner) {
+        String storeId = view.assignment().getStoreIdentity().getStoreId();
+        return view.assignment().hasStoreIdentity()
+                && owner.matchesStoreId(storeId.isEmpty() ? null : UUID.fromString(storeId));
+    }
+
+    private void verifyAccepted(Status status) {
+        if (status.needsAcceptance()) {
+            throw newCopyError("this ZooKeeper has no evidence against which to check it");
+        }
     }
 
     private void addAttributes(StoreIdentity.Builder identity, List<Long> creationTimes) {
@@ -130,7 +171,7 @@ final class CopyCheck {
     private void verifyCompleteCopy(ClusterView view) {
         if (!view.assignment().getContainersList().stream()
                 .allMatch(entry -> entry.getHint().getSealed())) {
-            throw newCopyError(view, "the cluster did not stop gracefully");
+            throw newCopyError("the cluster did not stop gracefully");
         }
         verifyContainers(view, RuntimeException.class);
     }
@@ -160,7 +201,7 @@ final class CopyCheck {
                         new Takeover(containerStore, context.environment(), account).recoverReadOnly(hint);
                     } catch (CorruptObjectException | FencedException failure) {
                         if (refusedType.isInstance(failure)) {
-                            throw newCopyError(view, String.valueOf(failure.getMessage()));
+                            throw newCopyError(String.valueOf(failure.getMessage()));
                         }
                     } finally {
                         account.close();
@@ -168,11 +209,10 @@ final class CopyCheck {
                 });
     }
 
-    private IdentityConflictException newCopyError(ClusterView view, String reason) {
-        return new IdentityConflictException("the cluster last used the store "
-                + view.assignment().getStoreIdentity().getBucketNamesList() + ", and its copy "
-                + context.getBucketNames()
-                + " may lack acknowledged appends: " + reason
+    private IdentityConflictException newCopyError(String reason) {
+        return new IdentityConflictException("the store "
+                + context.buckets().stream().map(ObjectStore::getUri).toList()
+                + " is a copy, a restore or an unverified endpoint, and may lack acknowledged appends: " + reason
                 + ". Correct the setting 'store', or run 'epochstore cluster accept-restore'");
     }
 }

@@ -1,6 +1,7 @@
 package io.epochstore.server.identity;
 
 import io.epochstore.core.bucket.MonitoredBuckets;
+import io.epochstore.core.bucket.StoreOwnership;
 import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.Member;
@@ -22,6 +23,7 @@ record IdentityContext(
         UUID clusterId,
         List<ObjectStore> buckets,
         MonitoredBuckets directory,
+        StoreOwnership ownership,
         Coordinator coordinator,
         Environment environment) {
     Scheduler getScheduler() {

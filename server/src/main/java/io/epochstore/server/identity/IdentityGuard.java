@@ -1,6 +1,9 @@
 package io.epochstore.server.identity;
 
+import io.epochstore.core.bucket.BucketOwnershipException;
 import io.epochstore.core.bucket.MonitoredBuckets;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.IncompatibleStoreException;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
@@ -22,9 +25,11 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +52,9 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
     private final EnsembleArbiter arbiter;
     private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
 
+    /** By index, why an added bucket is not used. */
+    private final Map<Integer, String> bucketConflicts = new ConcurrentSkipListMap<>();
+
     private volatile Optional<String> conflict = Optional.empty();
 
     /** The restore count at the last search for the latest ensemble record. One task at a time uses it. */
@@ -66,7 +74,14 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
         List<ObjectStore> retryingBuckets = buckets.stream()
                 .<ObjectStore>map(bucket -> StoreSession.openStandalone(bucket, scoped, RetryPolicy.BOUNDED))
                 .toList();
-        this.context = new IdentityContext(self, clusterId, retryingBuckets, directory, coordinator, scoped);
+        this.context = new IdentityContext(
+                self,
+                clusterId,
+                retryingBuckets,
+                directory,
+                directory.createStoreOwnership(retryingBuckets, scoped),
+                coordinator,
+                scoped);
         this.copyCheck = new CopyCheck(context);
         this.joinCheck = new JoinCheck(context, transport, copyCheck);
         this.arbiter = new EnsembleArbiter(context);
@@ -94,6 +109,10 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
             onVerified.run();
             startPeriodicTask("identity-founder", EnsembleArbiter.POLL_INTERVAL, this::followFounder);
             startPeriodicTask("identity-ensemble", EnsembleArbiter.POLL_INTERVAL, this::retainStore);
+            context.directory()
+                    .getRecord()
+                    .listInUse()
+                    .forEach(index -> startTask("identity-bucket", () -> protectBucket(index)));
             tasks.sleep(ProbeObjects.MAX_AGE);
             startPeriodicTask("probe-cleanup", PROBE_CLEANUP_INTERVAL, this::deleteExpiredProbes);
         });
@@ -120,7 +139,11 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
 
     /** Accepts the present content of this node's store as the cluster's data. Blocks. */
     public void acceptRestore(long expectedVersion) {
-        new ClusterOperations(context.coordinator()).acceptRestore(copyCheck.readAttributes(), expectedVersion);
+        var operations = new ClusterOperations(context.coordinator());
+        context.directory().loadRecord();
+        operations.acceptRestore(copyCheck.establishAttributes(context.readFreshView()), expectedVersion);
+        var _ = context.ownership().recordAcceptance(context.directory().getRecord());
+        operations.awaitReopening();
         LOG.warn("An operator has accepted the store {} as a restore", context.getBucketNames());
     }
 
@@ -139,14 +162,18 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
     private void awaitVerification() {
         var backoff = new Backoff(
                 MIN_RETRY_DELAY, MAX_RETRY_DELAY, context.environment().random());
-        while (!tryVerify()) {
+        for (boolean isRepeated = false; !tryVerify(isRepeated); isRepeated = true) {
             tasks.sleep(conflict.isPresent() ? EnsembleArbiter.POLL_INTERVAL : backoff.nextDelay());
         }
         setConflict(Optional.empty());
     }
 
-    private boolean tryVerify() {
+    private boolean tryVerify(boolean isRepeated) {
         try {
+            if (isRepeated) {
+                // An operator may have relocated a bucket meanwhile.
+                context.directory().loadRecord();
+            }
             if (!joinCheck.tryJoin()) {
                 return false;
             }
@@ -154,11 +181,13 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
             if (!arbiter.tryAcquireStore()) {
                 return false;
             }
+            UUID storeId =
+                    context.ownership().recordAcceptance(context.directory().getRecord());
             ClusterView view = context.readFreshView();
-            return joinCheck.hasJoined(view) && copyCheck.tryRecordStore(view);
-        } catch (IdentityConflictException exception) {
+            return joinCheck.hasJoined(view) && copyCheck.tryRecordStore(view, storeId);
+        } catch (IdentityConflictException | BucketOwnershipException exception) {
             setConflict(Optional.ofNullable(exception.getMessage()));
-        } catch (ObjectStoreException exception) {
+        } catch (ObjectStoreException | CorruptObjectException exception) {
             LOG.warn("The verification of the store will be repeated: {}", exception.getMessage());
             tasks.sleep(EnsembleArbiter.POLL_INTERVAL);
         } catch (CoordinationException exception) {
@@ -176,7 +205,28 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
 
     private void retainStore() {
         searchRecordsAfterRestore();
-        setConflict(arbiter.retainStore());
+        setConflict(
+                arbiter.retainStore().or(() -> bucketConflicts.values().stream().findFirst()));
+    }
+
+    /** Returns once bucket {@code index} records this store as its owner. One that was added in format 3 has no record. */
+    private void protectBucket(int index) {
+        while (true) {
+            try {
+                if (context.directory().tryProtectBucket(index)) {
+                    bucketConflicts.remove(index);
+                    return;
+                }
+            } catch (BucketOwnershipException exception) {
+                bucketConflicts.put(index, String.valueOf(exception.getMessage()));
+            } catch (ObjectStoreException
+                    | CorruptObjectException
+                    | IncompatibleStoreException
+                    | IllegalArgumentException exception) {
+                LOG.debug("The owner of bucket {} will be read again", index, exception);
+            }
+            tasks.sleep(EnsembleArbiter.POLL_INTERVAL);
+        }
     }
 
     private void searchRecordsAfterRestore() {
@@ -205,7 +255,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
             while (!tasks.isCancelled()) {
                 try {
                     action.run();
-                } catch (ObjectStoreException | CoordinationException exception) {
+                } catch (ObjectStoreException | CorruptObjectException | CoordinationException exception) {
                     LOG.debug("Task {} will be repeated", name, exception);
                 }
                 tasks.sleep(interval);

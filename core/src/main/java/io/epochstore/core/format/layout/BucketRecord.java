@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a cluster's list of buckets. The format buckets have the first indexes, hold chunks, and are never
@@ -34,19 +35,34 @@ public record BucketRecord(int number, int formatBucketCount, List<AddedBucket> 
      *
      * @param id random; also in the bucket's identity object
      * @param origin the first format bucket for which {@code uri} is valid
+     * @param storeId the store for which {@code uri} is valid; null in an entry of format 3
      */
-    public record AddedBucket(UUID id, Role role, State state, String uri, Origin origin) {
+    public record AddedBucket(
+            UUID id,
+            Role role,
+            State state,
+            String uri,
+            Origin origin,
+            @Nullable UUID storeId) {
         public AddedBucket withState(State newState) {
-            return new AddedBucket(id, role, newState, uri, origin);
+            return new AddedBucket(id, role, newState, uri, origin, storeId);
         }
     }
 
     /**
      * Tells a bucket from its copies, so that a cluster on a copy does not use the added buckets of the original.
      *
-     * @param creationTimesMillis of two permanent objects: a copy changes both, and the restore of one object does not
+     * @param creationTimesMillis of permanent objects: a copy changes all, and the restore of one object does not
      */
-    public record Origin(String name, List<Long> creationTimesMillis) {}
+    public record Origin(String name, List<Long> creationTimesMillis) {
+        static Origin readFrom(BinaryReader reader) {
+            return new Origin(reader.readString(), reader.readList(BinaryReader::readLong));
+        }
+
+        void writeTo(BinaryWriter writer) {
+            writer.writeString(name).writeList(creationTimesMillis, (time, list) -> list.writeLong(time));
+        }
+    }
 
     public BucketRecord {
         addedBuckets = List.copyOf(addedBuckets);

@@ -20,6 +20,8 @@ public final class BucketRecords {
     private static final List<Role> ROLES = List.of(Role.CHUNK, Role.LOG);
     private static final List<State> STATES = List.of(State.ACTIVE, State.RETIRING, State.RETIRED);
 
+    private static final int STORE_IDS_TAG = 1;
+
     private final ClusterRecord cluster;
     private final NumberedRecords records;
 
@@ -99,23 +101,48 @@ public final class BucketRecords {
     private Optional<BucketRecord> readObject(NumberedRecords source, int number) {
         return source.readBody(source.formatKey(number)).map(body -> {
             List<AddedBucket> buckets = body.readList(BucketRecords::readBucket);
-            var _ = TaggedFields.readFrom(body);
-            return new BucketRecord(number, cluster.bucketNames().size(), buckets);
+            return new BucketRecord(
+                    number,
+                    cluster.bucketNames().size(),
+                    TaggedFields.readFrom(body, STORE_IDS_TAG)
+                            .readField(
+                                    STORE_IDS_TAG,
+                                    field -> buckets.stream()
+                                            .map(bucket -> readStoreId(bucket, field))
+                                            .toList())
+                            .orElse(buckets));
         });
     }
 
     private static void createObject(NumberedRecords target, BucketRecord content) {
-        target.createIfAbsent(
-                content.number(), new BinaryWriter().writeList(content.addedBuckets(), BucketRecords::writeBucket));
+        List<AddedBucket> buckets = content.addedBuckets();
+        BinaryWriter body = new BinaryWriter().writeList(buckets, BucketRecords::writeBucket);
+        if (buckets.stream().anyMatch(bucket -> bucket.storeId() != null)) {
+            TaggedFields.writeField(
+                    body, STORE_IDS_TAG, field -> buckets.forEach(bucket -> writeStoreId(bucket, field)));
+        }
+        target.createIfAbsent(content.number(), body);
+    }
+
+    private static void writeStoreId(AddedBucket bucket, BinaryWriter writer) {
+        UUID storeId = bucket.storeId();
+        writer.writeBoolean(storeId != null);
+        if (storeId != null) {
+            writer.writeUuid(storeId);
+        }
+    }
+
+    private static AddedBucket readStoreId(AddedBucket bucket, BinaryReader reader) {
+        UUID storeId = reader.readBoolean() ? reader.readUuid() : null;
+        return new AddedBucket(bucket.id(), bucket.role(), bucket.state(), bucket.uri(), bucket.origin(), storeId);
     }
 
     private static void writeBucket(AddedBucket bucket, BinaryWriter writer) {
         writer.writeUuid(bucket.id())
                 .writeByte(ROLES.indexOf(bucket.role()))
                 .writeByte(STATES.indexOf(bucket.state()))
-                .writeString(bucket.uri())
-                .writeString(bucket.origin().name())
-                .writeList(bucket.origin().creationTimesMillis(), (time, list) -> list.writeLong(time));
+                .writeString(bucket.uri());
+        bucket.origin().writeTo(writer);
     }
 
     private static AddedBucket readBucket(BinaryReader reader) {
@@ -124,10 +151,11 @@ public final class BucketRecords {
                 readCode(reader, ROLES, "bucket role"),
                 readCode(reader, STATES, "bucket state"),
                 reader.readString(),
-                new Origin(reader.readString(), reader.readList(BinaryReader::readLong)));
+                Origin.readFrom(reader),
+                null);
     }
 
-    private static <T> T readCode(BinaryReader reader, List<T> values, String description) {
+    static <T> T readCode(BinaryReader reader, List<T> values, String description) {
         int code = reader.readByte();
         if (code >= values.size()) {
             throw reader.newUnknownTag(description, code);

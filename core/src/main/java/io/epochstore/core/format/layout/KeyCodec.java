@@ -104,7 +104,7 @@ final class KeyCodec {
             case SEGMENT ->
                 new SegmentChunkKey(
                         containerId, epoch, reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
-            case CLUSTER, SEAL, RETENTION_PAUSE, ENSEMBLE, BUCKET_RECORD, BUCKET_IDENTITY ->
+            case CLUSTER, SEAL, RETENTION_PAUSE, ENSEMBLE, BUCKET_RECORD, BUCKET_IDENTITY, OWNER ->
                 throw reader.newCorruption("kind " + kind + " has no chunk key");
         };
     }

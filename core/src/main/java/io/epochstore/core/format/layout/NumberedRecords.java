@@ -14,14 +14,28 @@ record NumberedRecords(ObjectStore objects, UUID clusterId, ObjectKind kind, Str
         return keyPrefix + number;
     }
 
-    /** Returns 0 if there is no record. */
+    /**
+     * Returns 0 if there is no record. One 404 proves nothing, and a record may be lost, so the end of the sequence is
+     * read again, and so is the number after it.
+     */
     int findLatestNumber() {
         IntPredicate exists = number -> objects.exists(formatKey(number));
-        int absentNumber = 1;
-        while (exists.test(absentNumber)) {
-            absentNumber = Math.multiplyExact(absentNumber, 2);
+        int latestNumber = 0;
+        while (true) {
+            int distance = 1;
+            while (exists.test(Math.addExact(latestNumber, distance))) {
+                distance = Math.multiplyExact(distance, 2);
+            }
+            int absentNumber =
+                    BinarySearch.findPartitionPoint(latestNumber + distance / 2 + 1, latestNumber + distance, exists);
+            if (exists.test(absentNumber + 1)) {
+                latestNumber = absentNumber + 1;
+            } else if (exists.test(absentNumber)) {
+                latestNumber = absentNumber;
+            } else {
+                return absentNumber - 1;
+            }
         }
-        return BinarySearch.findPartitionPoint(absentNumber / 2 + 1, absentNumber, exists) - 1;
     }
 
     void createIfAbsent(int number, BinaryWriter body) {

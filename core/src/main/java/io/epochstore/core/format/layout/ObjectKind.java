@@ -14,7 +14,8 @@ public enum ObjectKind {
     RETENTION_PAUSE(9),
     ENSEMBLE(10),
     BUCKET_RECORD(11),
-    BUCKET_IDENTITY(12);
+    BUCKET_IDENTITY(12),
+    OWNER(13);
 
     private final int code;
 

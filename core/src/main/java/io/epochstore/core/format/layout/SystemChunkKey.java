@@ -17,7 +17,7 @@ public sealed interface SystemChunkKey extends ChunkKey permits JournalKey, LogK
             case LOG -> new LogKey(containerId, epoch, offset);
             case PACK -> new PackKey(containerId, epoch, offset);
             case TABLE -> new TableKey(containerId, epoch, offset);
-            case CLUSTER, EPOCH, SEGMENT, SEAL, RETENTION_PAUSE, ENSEMBLE, BUCKET_RECORD, BUCKET_IDENTITY ->
+            case CLUSTER, EPOCH, SEGMENT, SEAL, RETENTION_PAUSE, ENSEMBLE, BUCKET_RECORD, BUCKET_IDENTITY, OWNER ->
                 throw new IllegalArgumentException("kind " + kind + " is not a system segment");
         };
     }

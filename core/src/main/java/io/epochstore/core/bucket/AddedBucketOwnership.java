@@ -1,0 +1,133 @@
+package io.epochstore.core.bucket;
+
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
+import io.epochstore.core.format.layout.BucketRecord.Origin;
+import io.epochstore.core.format.layout.BucketRecord.State;
+import io.epochstore.core.format.layout.BucketRecords;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.IncompatibleStoreException;
+import io.epochstore.core.format.layout.OwnerRecord;
+import io.epochstore.core.format.layout.OwnerRecord.Lineage;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Environment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a copy of the format buckets from the added buckets of the original, whose URIs the copied bucket record
+ * contains. It would seal the original's log and collect its chunks. A store uses an added bucket only if both the bucket
+ * record and the bucket's own owner record name that store. Thread-safe; methods block.
+ */
+final class AddedBucketOwnership {
+    private final ClusterRecord cluster;
+    private final OriginCheck firstBucket;
+
+    /** The store id for the entries of format 3, which have none. It is constant while such an entry is valid. */
+    private volatile @Nullable UUID originalStoreId;
+
+    /** {@code firstBucket} is the first format bucket, and retries its requests. */
+    AddedBucketOwnership(
+            ClusterRecord cluster, ObjectStore firstBucket, BucketConnector connector, Environment environment) {
+        this.cluster = cluster;
+        this.firstBucket = new OriginCheck(firstBucket, connector, environment);
+    }
+
+    /**
+     * Returns the retiring buckets that were added to another store, which this one must not use. Writes nothing, and so
+     * takes a snapshot without a store id of its own for the original; {@link StoreOwnership} keeps that from writing.
+     *
+     * @throws IncompatibleStoreException if an active bucket was added to another store
+     */
+    List<Integer> verifyRecord(BucketRecord buckets) {
+        List<Integer> unrelocated = listUnrelocated(buckets);
+        for (int index : unrelocated) {
+            if (buckets.getState(index) == State.ACTIVE) {
+                throw new IncompatibleStoreException(describeUnrelocated(buckets, index));
+            }
+        }
+        return unrelocated;
+    }
+
+    /** Returns the indexes of the buckets in use whose entries another store has written. */
+    List<Integer> listUnrelocated(BucketRecord buckets) {
+        List<Integer> indexes = buckets.listInUse().stream()
+                .filter(index -> index >= buckets.formatBucketCount())
+                .toList();
+        Optional<OwnerRecord> store = indexes.isEmpty() ? Optional.empty() : readStoreOwner();
+        Map<Origin, Boolean> hasOrigin = new HashMap<>();
+        return indexes.stream()
+                .filter(index -> {
+                    AddedBucket entry = buckets.findAddedBucket(index).orElseThrow();
+                    return (store.isPresent() && !store.get().matchesStoreId(entry.storeId()))
+                            || !hasOrigin.computeIfAbsent(entry.origin(), firstBucket::hasOrigin);
+                })
+                .toList();
+    }
+
+    /** Throws {@link BucketOwnershipException} if {@code bucket}, which {@code entry} names, records another owner. */
+    void verifyOwner(AddedBucket entry, ObjectStore bucket) {
+        verifyOwner(entry, readOwner(bucket));
+    }
+
+    /**
+     * Makes the bucket of {@code entry} record this store as its owner, if it has its identity and no owner record.
+     * Returns whether it has a record now.
+     *
+     * @throws BucketOwnershipException if it records another owner
+     */
+    boolean tryProtectBucket(AddedBucket entry) {
+        ObjectStore bucket = firstBucket.connector().openRetryingBucket(entry.uri(), firstBucket.environment());
+        BucketOwner owner = readOwner(bucket);
+        verifyOwner(entry, owner);
+        if (owner.latest().isPresent()) {
+            return true;
+        }
+        Optional<UUID> storeId = findStoreId(entry);
+        return storeId.isPresent()
+                && new BucketRecords(bucket, cluster).readIdentity(bucket).equals(Optional.of(entry.id()))
+                && owner.tryRecord(storeId.get(), Lineage.ORIGINAL, List.of());
+    }
+
+    BucketOwner readOwner(ObjectStore bucket) {
+        return BucketOwner.readOwner(
+                new OriginCheck(bucket, firstBucket.connector(), firstBucket.environment()), cluster.clusterId());
+    }
+
+    static String describeUnrelocated(BucketRecord buckets, int index) {
+        return ("the store is a copy, but its bucket %d is still that of the original, %s."
+                        + " Copy that bucket too, and run 'epochstore bucket relocate' with the URI of the copy")
+                .formatted(index, buckets.findAddedBucket(index).orElseThrow().uri());
+    }
+
+    static BucketOwnershipException newForeignBucketError(String uri) {
+        return new BucketOwnershipException(
+                uri
+                        + " belongs to another store of this cluster: its original, or a copy. Give each store its own copy of"
+                        + " that bucket. If the other store will never run again, run 'epochstore bucket relocate' with --take-over");
+    }
+
+    private void verifyOwner(AddedBucket entry, BucketOwner owner) {
+        if (owner.latest().isPresent()
+                && findStoreId(entry).filter(owner::belongsTo).isEmpty()) {
+            throw newForeignBucketError(entry.uri());
+        }
+    }
+
+    private Optional<UUID> findStoreId(AddedBucket entry) {
+        if (entry.storeId() == null && originalStoreId == null) {
+            var _ = readStoreOwner();
+        }
+        return Optional.ofNullable(entry.storeId() != null ? entry.storeId() : originalStoreId);
+    }
+
+    private Optional<OwnerRecord> readStoreOwner() {
+        Optional<OwnerRecord> owner = readOwner(firstBucket.bucket()).latest();
+        owner.filter(store -> store.matchesStoreId(null)).ifPresent(store -> originalStoreId = store.storeId());
+        return owner;
+    }
+}

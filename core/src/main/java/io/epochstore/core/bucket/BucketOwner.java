@@ -1,0 +1,71 @@
+package io.epochstore.core.bucket;
+
+import io.epochstore.core.format.layout.BucketRecord.Origin;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.OwnerRecord;
+import io.epochstore.core.format.layout.OwnerRecord.Lineage;
+import io.epochstore.core.format.layout.OwnerRecords;
+import io.epochstore.core.format.layout.Rereader;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The owner of one bucket at the time of a read, and the compare-and-set that changes it. Methods block.
+ *
+ * @param latestNumber 0 if the bucket has no record
+ * @param latest the last intact record
+ */
+record BucketOwner(OriginCheck check, OwnerRecords records, int latestNumber, Optional<OwnerRecord> latest) {
+    private static final int MAX_URI_COUNT = 128;
+
+    static BucketOwner readOwner(OriginCheck check, UUID clusterId) {
+        var records = new OwnerRecords(check.bucket(), clusterId);
+        int latestNumber = records.findLatestNumber();
+        for (int number = latestNumber; number > 0; number--) {
+            try {
+                return new BucketOwner(check, records, latestNumber, Optional.of(readRecord(check, records, number)));
+            } catch (CorruptObjectException failure) {
+                LoggerFactory.getLogger(BucketOwner.class)
+                        .warn(
+                                "Using the previous owner record of {}: {}",
+                                check.bucket().getName(),
+                                failure.getMessage());
+            }
+        }
+        return new BucketOwner(check, records, latestNumber, Optional.empty());
+    }
+
+    boolean belongsTo(UUID storeId) {
+        return latest.isPresent() && latest.get().storeId().equals(storeId);
+    }
+
+    /**
+     * Records that the bucket, as it is now, belongs to {@code storeId}. Returns false if another process has changed the
+     * owner since the read.
+     *
+     * @param knownUris the URIs that reach this bucket, other than the one in use
+     */
+    boolean tryRecord(UUID storeId, Lineage lineage, List<String> knownUris) {
+        List<String> allUris = Stream.concat(
+                        knownUris.stream(), Stream.of(check.bucket().getUri()))
+                .distinct()
+                .toList();
+        List<String> uris = allUris.subList(Math.max(0, allUris.size() - MAX_URI_COUNT), allUris.size());
+        records.createIfAbsent(latestNumber + 1, new OwnerRecord(storeId, lineage, check.readOrigin(), uris));
+        OwnerRecord stored = readRecord(check, records, latestNumber + 1);
+        if (!stored.equals(new OwnerRecord(storeId, lineage, stored.origin(), uris))) {
+            return false;
+        }
+        // The second record outlasts the loss of the first, and has the creation time of record 1.
+        Origin origin = check.readOrigin();
+        records.createIfAbsent(latestNumber + 2, new OwnerRecord(storeId, lineage, origin, uris));
+        return true;
+    }
+
+    private static OwnerRecord readRecord(OriginCheck check, OwnerRecords records, int number) {
+        return Rereader.withBackoff(check.environment()).rereadOnFailure(() -> records.requireRecord(number));
+    }
+}

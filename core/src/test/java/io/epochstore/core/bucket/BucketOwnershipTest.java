@@ -1,0 +1,253 @@
+package io.epochstore.core.bucket;
+
+import static io.epochstore.core.bucket.BucketFixture.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
+import io.epochstore.core.format.layout.BucketRecord.Role;
+import io.epochstore.core.format.layout.BucketRecords;
+import io.epochstore.core.format.layout.OwnerRecords;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Parallel;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies, snapshots and restores of a store with added buckets. {@code isFormat3} removes what format 4 has added. */
+class BucketOwnershipTest {
+    private static final String ORIGINAL = "format0";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyCannotRelocateToTheBucketOfTheOriginal(boolean isFormat3) {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, isFormat3);
+            List.of("copy", "second-copy").forEach(copy -> fixture.copyBucket(ORIGINAL, copy));
+            List.of("extra-copy", "extra-corrected").forEach(copy -> fixture.copyBucket("extra", copy));
+            fixture.addAlias("extra", "extra@proxy");
+            Map<String, byte[]> expected = Map.copyOf(fixture.getObjects("extra"));
+
+            for (String uri : List.of("extra", "extra@proxy")) {
+                assertThatThrownBy(() -> relocateBucket(fixture, "copy", uri)).hasMessageContaining("another store");
+            }
+            relocateBucket(fixture, "copy", "extra-copy");
+            relocateBucket(fixture, "copy", "extra-corrected");
+
+            assertThatThrownBy(() -> relocateBucket(fixture, "second-copy", "extra-corrected"))
+                    .hasMessageContaining("another store");
+            assertWritesTo(fixture, "copy", "extra-corrected");
+            assertThatThrownBy(() -> relocateBucket(fixture, "copy", "extra-copy"))
+                    .hasMessageContaining("may be using");
+            assertThat(fixture.getObjects("extra")).isEqualTo(expected);
+        });
+    }
+
+    @Test
+    void onlyOneOfTwoStoresAddsABucket() {
+        runScenario(1, fixture -> {
+            fixture.startWriter(ORIGINAL);
+            fixture.copyBucket(ORIGINAL, "copy");
+
+            List<Boolean> added = Parallel.map(fixture.scheduler, "add", 2, List.of("copy", ORIGINAL), store -> {
+                try {
+                    fixture.createEditor(List.of(store)).changeBuckets(Role.CHUNK, List.of("extra"), List.of());
+                    return true;
+                } catch (IllegalArgumentException refusal) {
+                    assertThat(refusal).hasMessageContaining("added to another store");
+                    return false;
+                }
+            });
+
+            assertThat(added).containsExactlyInAnyOrder(true, false);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noSingleWrong404MakesACopyPassForTheOriginal(boolean isFormat3) {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, isFormat3);
+            fixture.copyBucket(ORIGINAL, "format0@test");
+
+            for (int readIndex = 0; readIndex < 30; readIndex++) {
+                fixture.answerReadWith404("format0@test", readIndex);
+                assertThatThrownBy(() -> fixture.startNode(List.of("format0@test")))
+                        .hasMessageMatching(".*(is still that of the original|buckets/V1).*");
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotDoesNotWriteInTheBucketsOfTheOriginal(boolean isFormat3) {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, isFormat3);
+            fixture.snapshotBucket(ORIGINAL, "format0@test");
+
+            assertThatThrownBy(() -> fixture.startWriter("format0@test"))
+                    .hasMessageContaining("is still that of the original");
+            fixture.setFailing(ORIGINAL, true);
+            assertThatThrownBy(() -> fixture.startWriter("format0@test")).hasMessageContaining("may be a snapshot");
+            assertThatThrownBy(() -> relocateBucket(fixture, "format0@test", "extra"))
+                    .hasMessageContaining("may be a snapshot");
+
+            fixture.setFailing(ORIGINAL, false);
+            fixture.addAlias(ORIGINAL, "format0@proxy");
+            assertWritesTo(fixture, "format0@proxy", "extra");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotOfALostServerIsRelocated(boolean isFormat3) {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.CHUNK, List.of("extra", "other"), List.of());
+            addChunkBucket(fixture, isFormat3);
+            for (String name : List.of(ORIGINAL, "extra", "other")) {
+                fixture.snapshotBucket(name, name + "@new");
+            }
+            List.of(ORIGINAL, "extra").forEach(name -> fixture.setFailing(name, true));
+
+            relocateBucket(fixture, "format0@new", "extra@new");
+            assertThatThrownBy(() -> fixture.startWriter("format0@new")).hasMessageContaining("bucket 2 is still");
+            fixture.createEditor(List.of("format0@new")).relocateBucket(2, "other@new", false);
+
+            assertWritesTo(fixture, "format0@new", "extra@new");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storeThatIsRestoredInPlaceKeepsItsBuckets(boolean isFormat3) {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, isFormat3);
+            fixture.copyBucket(ORIGINAL, "backup");
+            assertWritesTo(fixture, ORIGINAL, "extra");
+            fixture.getObjects(ORIGINAL).clear();
+            fixture.copyBucket("backup", ORIGINAL);
+
+            relocateBucket(fixture, ORIGINAL, "extra");
+
+            assertWritesTo(fixture, ORIGINAL, "extra");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void originalDoesNotUseABucketThatACopyHasTakenOver(boolean isFormat3) {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, isFormat3);
+            fixture.copyBucket(ORIGINAL, "copy");
+
+            fixture.createEditor(List.of("copy")).relocateBucket(1, "extra", true);
+
+            assertWritesTo(fixture, "copy", "extra");
+            assertThatThrownBy(() -> createObject(fixture.startNode())).hasMessageContaining("another store");
+            fixture.editor.relocateBucket(1, "extra", true);
+            assertWritesTo(fixture, ORIGINAL, "extra");
+        });
+    }
+
+    @Test
+    void copyReplacesALogBucketThatItLacksWithoutUsingTheOriginal() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.LOG, List.of("a", "b", "c"), List.of());
+            List.of(ORIGINAL, "a", "b").forEach(name -> fixture.copyBucket(name, name + "-copy"));
+            BucketEditor editor = fixture.createEditor(List.of("format0-copy"));
+            editor.relocateBucket(1, "a-copy", false);
+            editor.relocateBucket(2, "b-copy", false);
+
+            assertThat(editor.changeBuckets(Role.LOG, List.of("d"), List.of(3)).listActive(Role.LOG))
+                    .containsExactly(1, 2, 4);
+
+            MonitoredBuckets node = fixture.startWriter("format0-copy");
+            assertThat(node.findUnusableBuckets(Duration.ofSeconds(5))).containsExactly(3);
+            assertThatThrownBy(() -> node.getStore().create("key.b3", Unpooled.wrappedBuffer(new byte[1])))
+                    .isInstanceOf(ObjectStoreException.class);
+        });
+    }
+
+    @Test
+    void copyDoesNotIncludeAFormatBucketOfTheOriginal() {
+        runScenario(2, fixture -> {
+            fixture.startWriter(ORIGINAL, "format1");
+            fixture.copyBucket(ORIGINAL, "copy0");
+            fixture.copyBucket("format1", "copy1");
+
+            assertThatThrownBy(() -> fixture.startWriter("copy0", "format1")).hasMessageContaining("bucket 1 is still");
+            assertThatThrownBy(() -> fixture.startWriter(ORIGINAL, "copy1")).hasMessageContaining("bucket 0 is still");
+
+            fixture.createEditor(List.of("copy0", "format1")).relocateBucket(1, "format1", true);
+            fixture.startWriter("copy0", "format1");
+            assertThatThrownBy(() -> fixture.startWriter(ORIGINAL, "format1"))
+                    .isInstanceOf(BucketOwnershipException.class);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownerSurvivesTheDamageOfAnyOneRecord(boolean isLost) {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, false);
+            fixture.copyBucket(ORIGINAL, "copy");
+            fixture.copyBucket("extra", "extra-copy");
+            relocateBucket(fixture, "copy", "extra-copy");
+            fixture.startWriter("copy");
+
+            for (String bucket : List.of("copy", "extra-copy")) {
+                Map<String, byte[]> objects = fixture.getObjects(bucket);
+                for (String key : objects.keySet().stream()
+                        .filter(BucketOwnershipTest::isOwnerKey)
+                        .toList()) {
+                    byte[] intact = isLost ? objects.remove(key) : objects.put(key, new byte[1]);
+                    assertWritesTo(fixture, "copy", "extra-copy");
+                    objects.put(key, intact);
+                }
+            }
+        });
+    }
+
+    private static void addChunkBucket(BucketFixture fixture, boolean isFormat3) {
+        BucketRecord added = fixture.editor.changeBuckets(Role.CHUNK, List.of("extra"), List.of());
+        if (!isFormat3) {
+            return;
+        }
+        fixture.getObjects(ORIGINAL).keySet().removeIf(key -> isOwnerKey(key) || key.startsWith("buckets/"));
+        added.addedBuckets()
+                .forEach(entry -> fixture.getObjects(entry.uri()).keySet().removeIf(BucketOwnershipTest::isOwnerKey));
+        List<AddedBucket> entries = added.addedBuckets().stream()
+                .map(entry ->
+                        new AddedBucket(entry.id(), entry.role(), entry.state(), entry.uri(), entry.origin(), null))
+                .toList();
+        assertThat(new BucketRecords(fixture.openBucket(ORIGINAL), fixture.cluster)
+                        .tryCreate(new BucketRecord(1, 1, entries)))
+                .isTrue();
+    }
+
+    private static boolean isOwnerKey(String key) {
+        return key.startsWith(OwnerRecords.KEY_PREFIX);
+    }
+
+    private static void relocateBucket(BucketFixture fixture, String store, String uri) {
+        fixture.createEditor(List.of(store)).relocateBucket(1, uri, false);
+    }
+
+    private static void createObject(MonitoredBuckets node) {
+        node.getStore().create("key.b1", Unpooled.wrappedBuffer(new byte[1]));
+    }
+
+    private static void assertWritesTo(BucketFixture fixture, String store, String expectedBucket) {
+        MonitoredBuckets node = fixture.startWriter(store);
+        assertThat(node.tryProtectBucket(1)).isTrue();
+        createObject(node);
+        assertThat(fixture.getObjects(expectedBucket)).containsKey("key.b1");
+        assertThat(fixture.getObjects(expectedBucket).keySet()).anyMatch(BucketOwnershipTest::isOwnerKey);
+        fixture.getObjects(expectedBucket).remove("key.b1");
+    }
+}
