@@ -6,15 +6,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -70,7 +70,7 @@ public final class MemoryBudget {
 
     /** The least recently served tenant is first. No queue is empty. */
     @GuardedBy("pool")
-    private final SequencedMap<String, Queue<Waiter>> waitersByTenant = new LinkedHashMap<>();
+    private final SequencedMap<String, SequencedSet<Waiter>> waitersByTenant = new LinkedHashMap<>();
 
     @GuardedBy("pool")
     private long usedBytes;
@@ -234,6 +234,7 @@ public final class MemoryBudget {
     private CompletableFuture<Void> addWaiter(String tenant, long bytes, long chargedBytes) {
         checkArgument(bytes >= 0, "bytes %s is negative", bytes);
         var granted = new CompletableFuture<Void>();
+        var waiter = new Waiter(tenant, bytes, chargedBytes, granted);
         synchronized (pool) {
             boolean skipsQueue = !hasWaiters || (isLight(tenant, bytes) && !waitersByTenant.containsKey(tenant));
             if (skipsQueue && isGrantable(tenant, bytes, Urgency.BULK)) {
@@ -241,13 +242,21 @@ public final class MemoryBudget {
                 granted.complete(null);
                 return granted;
             }
-            waitersByTenant
-                    .computeIfAbsent(tenant, _ -> new ArrayDeque<>())
-                    .add(new Waiter(tenant, bytes, chargedBytes, granted));
+            waitersByTenant.computeIfAbsent(tenant, _ -> new LinkedHashSet<>()).add(waiter);
             hasWaiters = true;
         }
+        Futures.addCallback(granted, _ -> {}, _ -> removeWaiter(waiter));
         grantWaiters();
         return granted;
+    }
+
+    private void removeWaiter(Waiter waiter) {
+        synchronized (pool) {
+            SequencedSet<Waiter> queue = waitersByTenant.get(waiter.tenant());
+            if (queue != null && queue.remove(waiter) && queue.isEmpty()) {
+                waitersByTenant.remove(waiter.tenant());
+            }
+        }
     }
 
     /** Only the next waiter is eligible, so that small requests cannot starve a large one. */
@@ -261,8 +270,8 @@ public final class MemoryBudget {
             if (next == null || !isGrantable(next.tenant(), next.bytes(), Urgency.BULK)) {
                 return null;
             }
-            Queue<Waiter> queue = requireNonNull(waitersByTenant.remove(next.tenant()));
-            queue.remove();
+            SequencedSet<Waiter> queue = requireNonNull(waitersByTenant.remove(next.tenant()));
+            queue.removeFirst();
             if (!queue.isEmpty()) {
                 waitersByTenant.putLast(next.tenant(), queue);
             }
@@ -271,20 +280,13 @@ public final class MemoryBudget {
         }
     }
 
-    /** Also discards the cancelled waiters at the head of each queue. */
     @GuardedBy("pool")
     private @Nullable Waiter findNextWaiter() {
         Waiter next = null;
         long minHeldBytes = Long.MAX_VALUE;
-        for (Iterator<Queue<Waiter>> queues = waitersByTenant.values().iterator(); queues.hasNext(); ) {
-            Queue<Waiter> queue = queues.next();
-            while (!queue.isEmpty() && queue.element().granted().isCancelled()) {
-                queue.remove();
-            }
-            Waiter head = queue.peek();
-            if (head == null) {
-                queues.remove();
-            } else if (getHeldBytes(head.tenant()) < minHeldBytes) {
+        for (SequencedSet<Waiter> queue : waitersByTenant.values()) {
+            Waiter head = queue.getFirst();
+            if (getHeldBytes(head.tenant()) < minHeldBytes) {
                 next = head;
                 minHeldBytes = getHeldBytes(head.tenant());
             }

@@ -89,4 +89,20 @@ class MemoryBudgetTest {
         assertThat(oversized).isCompleted();
         assertThatThrownBy(() -> budget.release(501)).isInstanceOf(IllegalStateException.class);
     }
+
+    @Test
+    void cancelledWaitersBehindALiveOneAreNotRetained() {
+        budget.charge(100);
+        CompletableFuture<Void> live = budget.acquire("tenant", 10);
+
+        long retainedBytes = RetainedHeap.measureBytes(() -> {
+            for (int count = 0; count < 50_000; count++) {
+                budget.whenAvailable("tenant", 10).cancel(false);
+            }
+        });
+
+        assertThat(retainedBytes).isLessThan(20_000_000);
+        budget.release(100);
+        assertThat(live).isCompleted();
+    }
 }
