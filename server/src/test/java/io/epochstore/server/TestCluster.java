@@ -73,6 +73,7 @@ final class TestCluster implements AutoCloseable {
     private final TestEnsemble zooKeeper;
     private final ByteBufAllocator allocator;
     private volatile boolean originalEndpointClosed;
+    private final ContainerConfig containerConfig;
     private volatile Consumer<String> createInterceptor = _ -> {};
 
     record Size(int nodeCount, int containerCount, int zooKeeperCount, int eventLoopCount) {}
@@ -86,6 +87,12 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(Path directory, Size size, ByteBufAllocator allocator) throws IOException {
+        this(directory, size, allocator, ContainerConfig.DEFAULT);
+    }
+
+    TestCluster(Path directory, Size size, ByteBufAllocator allocator, ContainerConfig containerConfig)
+            throws IOException {
+        this.containerConfig = containerConfig;
         this.allocator = allocator;
         int nodeCount = size.nodeCount();
         this.clusterRecord = ClusterRecord.format(List.of(store), List.of("test"), size.containerCount(), new Random());
@@ -160,7 +167,7 @@ final class TestCluster implements AutoCloseable {
                 ListenerSecurity.NONE,
                 ZooKeeperSecurity.NONE,
                 ListenerLimits.DEFAULT,
-                ContainerConfig.DEFAULT);
+                containerConfig);
         nodes.put(
                 nodeId,
                 Node.start(

@@ -12,15 +12,19 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** An {@link AppendStream} on gRPC. It reads a request only while the client reads its replies. */
 final class AppendCall implements StreamObserver<ReceivedAppends> {
     private final ByteBufAllocator allocator;
+    private final Executor resumeExecutor;
     private final ResponseStream<AppendResponse> responses;
     private final AppendStream stream;
 
     AppendCall(AppendMethod method, StreamObserver<AppendResponse> observer) {
         this.allocator = method.allocator();
+        this.resumeExecutor = method.flushExecutor();
         this.responses = new ResponseStream<>(observer, Calls.CONTROL_BUFFER_BYTES);
         this.stream = new AppendStream(
                 method, AccessInterceptor.getCallAccess(), CallControl.getCurrent(), this::sendResponse);
@@ -41,7 +45,14 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
             message = request.toMessage(allocator);
         }
         try {
-            Futures.addListener(stream.submitMessage(message), () -> responses.runWhenReady(responses::requestNext));
+            CompletableFuture<Void> availability = stream.submitMessage(message);
+            if (availability.isDone()) {
+                requestNextWhenReady();
+            } else {
+                // gRPC delivers a buffered request on the requesting stack, which must not be that of the budget's
+                // releaser.
+                Futures.addListener(availability, () -> resumeExecutor.execute(this::requestNextWhenReady));
+            }
         } finally {
             message.payloads().release();
         }
@@ -55,6 +66,10 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
     @Override
     public void onCompleted() {
         stream.runWhenAnswered(() -> responses.finishCall(Status.OK));
+    }
+
+    private void requestNextWhenReady() {
+        responses.runWhenReady(responses::requestNext);
     }
 
     private void sendResponse(List<BatchReplies> batches) {
