@@ -127,7 +127,9 @@ class StoredFormatTest {
 
     private static void assertRows(SampleObjects expected, MetadataView rows, int formatVersion) {
         assertThat(rows.getCounter(Counter.NEXT_SERIAL)).isEqualTo(expected.base());
-        assertThat(rows.listSegments("", "", 2)).containsExactly(expected.getSegment());
+        assertThat(rows.scanSegmentNames("", "")
+                        .map(name -> rows.getSegment(name.getValue()).orElseThrow()))
+                .containsExactly(expected.getSegment());
         assertThat(rows.getProgress(SEGMENT_ID).markedOffset()).isEqualTo(expected.base());
         assertThat(rows.scanPendingMarks(0)).containsExactly(SEGMENT_ID);
         assertThat(rows.scanWriters(SEGMENT_ID)).containsExactly(expected.getWriter(formatVersion));

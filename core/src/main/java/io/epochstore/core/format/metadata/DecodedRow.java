@@ -1,7 +1,5 @@
 package io.epochstore.core.format.metadata;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.table.Row;
@@ -35,7 +33,7 @@ public record DecodedRow(
 
     private static List<?> decodeKey(Table table, byte[] key) {
         return table == Table.SEGMENT_NAMES || table == Table.QUARANTINE
-                ? List.of(new String(key, 1, key.length - 1, UTF_8))
+                ? List.of(Table.decodeText(key))
                 : IntStream.range(0, (key.length - 1) / Long.BYTES)
                         .mapToObj(index -> Table.decodeField(key, index))
                         .toList();

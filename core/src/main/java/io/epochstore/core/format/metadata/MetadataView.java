@@ -1,6 +1,5 @@
 package io.epochstore.core.format.metadata;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -130,18 +130,12 @@ public sealed class MetadataView permits MetadataBatch {
         return scanTable(Table.SEGMENTS, firstSegmentId).map(codec::decodeSegment);
     }
 
-    /** Returns up to {@code limit} segments whose names have {@code prefix} and follow {@code afterName}, in UTF-8 byte order. */
-    public List<SegmentRow> listSegments(String prefix, String afterName, int limit) {
+    /** Scans the names that have {@code prefix} and follow {@code afterName}, with their segment ids, in UTF-8 byte order. */
+    public Stream<Map.Entry<String, Long>> scanSegmentNames(String prefix, String afterName) {
         byte[] prefixKey = Table.SEGMENT_NAMES.encodeKey(prefix);
         KeyBound successor = KeyBound.before(Table.SEGMENT_NAMES.encodeKey(afterName + '\0'));
-        List<Long> segmentIds = rows.scan(prefixKey, successor, KeyBound.afterPrefix(prefixKey))
-                .limit(limit)
-                .map(codec::decodeNumber)
-                .toList();
-        List<SegmentRow> segments =
-                getSegments(segmentIds).stream().flatMap(Optional::stream).toList();
-        checkState(segments.size() == segmentIds.size(), "one of the named segments %s has no row", segmentIds);
-        return segments;
+        return rows.scan(prefixKey, successor, KeyBound.afterPrefix(prefixKey))
+                .map(row -> Map.entry(Table.decodeText(row.getKey()), codec.decodeNumber(row)));
     }
 
     /** Returns the progress of marking in a segment; its offset is 0 if there has been none. */

@@ -67,6 +67,10 @@ public enum Table {
         return KeyBound.afterPrefix(encodeKey(fields));
     }
 
+    static String decodeText(byte[] key) {
+        return new String(key, 1, key.length - 1, UTF_8);
+    }
+
     public static long decodeField(byte[] key, int fieldIndex) {
         return ByteBuffer.wrap(key).getLong(1 + fieldIndex * Long.BYTES);
     }

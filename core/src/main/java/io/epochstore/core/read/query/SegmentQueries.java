@@ -1,12 +1,16 @@
 package io.epochstore.core.read.query;
 
+import static com.google.common.base.Preconditions.checkNotNull;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentInfo;
-import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.read.range.SegmentReader;
 import io.epochstore.core.read.range.SegmentReaders;
 import io.epochstore.core.state.epoch.EpochContext;
@@ -17,12 +21,9 @@ import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ import java.util.stream.Stream;
 public final class SegmentQueries {
     private static final Comparator<String> UTF8_ORDER =
             Comparator.comparing(name -> name.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+    private static final Comparator<Map.Entry<String, Long>> NAME_ORDER = Map.Entry.comparingByKey(UTF8_ORDER);
 
     private final EpochContext context;
     private final CommittedState state;
@@ -79,25 +81,29 @@ public final class SegmentQueries {
     }
 
     private static List<SegmentInfo> listPage(Snapshot snapshot, String prefix, String afterName, int limit) {
-        Map<String, Optional<Long>> changes = snapshot.getNameChanges();
-        changes.keySet().removeIf(name -> !name.startsWith(prefix) || UTF8_ORDER.compare(name, afterName) <= 0);
-        int deletedCount = Collections.frequency(changes.values(), Optional.empty());
-        Map<Long, SegmentState> segments = new LinkedHashMap<>();
-        for (SegmentRow row : snapshot.tables().listSegments(prefix, afterName, limit + deletedCount)) {
-            if (!changes.containsKey(row.name())) {
-                segments.put(row.segmentId(), new SegmentState(row));
-            }
-        }
-        // The blocks of a page may not fit in the cache, so only the rows that the log changes are loaded again.
-        segments.putAll(snapshot.loadSegments(Stream.concat(
-                        segments.keySet().stream()
-                                .filter(id -> !snapshot.findSections(id).isEmpty()),
-                        changes.values().stream().flatMap(Optional::stream))
-                .toList()));
-        return segments.values().stream()
-                .sorted(Comparator.comparing(SegmentState::getName, UTF8_ORDER))
+        List<Long> segmentIds = listSegmentIds(snapshot, prefix, afterName, limit);
+        Map<Long, SegmentState> segments = snapshot.loadSegments(segmentIds);
+        return segmentIds.stream()
+                .map(id -> checkNotNull(segments.get(id), "the named segment %s has no row", id)
+                        .toInfo())
+                .toList();
+    }
+
+    /** Holds at most {@code limit} names of the log while it waits for the tables, since a query is charged by its limit. */
+    private static List<Long> listSegmentIds(Snapshot snapshot, String prefix, String afterName, int limit) {
+        List<Map.Entry<String, Long>> created = snapshot
+                .getNameChanges(name -> name.startsWith(prefix) && UTF8_ORDER.compare(name, afterName) > 0)
+                .entrySet()
+                .stream()
+                .flatMap(change -> change.getValue().map(id -> Map.entry(change.getKey(), id)).stream())
+                .collect(Comparators.least(limit, NAME_ORDER));
+        Stream<Map.Entry<String, Long>> stored = snapshot.tables()
+                .scanSegmentNames(prefix, afterName)
+                .filter(name -> !snapshot.isDeletedInLog(name.getValue()));
+        return Streams.stream(Iterators.mergeSorted(
+                        List.of(created.iterator(), stored.limit(limit).iterator()), NAME_ORDER))
                 .limit(limit)
-                .map(SegmentState::toInfo)
+                .map(Map.Entry::getValue)
                 .toList();
     }
 

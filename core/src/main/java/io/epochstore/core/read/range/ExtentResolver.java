@@ -11,7 +11,6 @@ import java.util.List;
 
 /** Maps checkpointed ranges of a segment to fragments of chunks. Thread-safe. */
 final class ExtentResolver {
-    private static final int MAX_FRAGMENTS = 128;
 
     private final ExtentReader reader;
 
@@ -24,11 +23,11 @@ final class ExtentResolver {
      *
      * @throws IllegalStateException if the extents leave a gap in the range
      */
-    List<Fragment> resolveFragments(MetadataView metadata, long segmentId, long offset, long endOffset) {
+    List<Fragment> resolveFragments(MetadataView metadata, long segmentId, long offset, long endOffset, int maxCount) {
         Iterator<ExtentRow> extents = metadata.scanExtents(segmentId, offset).iterator();
         List<Fragment> fragments = new ArrayList<>();
         long nextOffset = offset;
-        while (nextOffset < endOffset && fragments.size() < MAX_FRAGMENTS) {
+        while (nextOffset < endOffset && fragments.size() < maxCount) {
             checkState(extents.hasNext(), "segment %s has no extent at or after offset %s", segmentId, nextOffset);
             ExtentRow extent = extents.next();
             checkState(

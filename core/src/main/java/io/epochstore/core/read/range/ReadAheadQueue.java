@@ -11,6 +11,7 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -40,7 +41,7 @@ final class ReadAheadQueue {
     private final MemoryBudget budget;
     private final RequestTag tag;
     private final ReadSettings settings;
-    private final Queue<Fragment> fragments = new ArrayDeque<>();
+    private final Deque<Fragment> fragments = new ArrayDeque<>();
     private final Queue<Request> requests = new ArrayDeque<>();
     private long returnedOffset;
     private long requestedOffset;
@@ -143,6 +144,9 @@ final class ReadAheadQueue {
                 head.length(),
                 bytes.readableBytes());
         requests.remove();
+        if (fragments.size() > getMaxFragmentCount()) {
+            fragments.removeLast();
+        }
         returnedOffset += head.length();
         budget.release(tenant, head.chargedBytes());
         return bytes;
@@ -176,9 +180,15 @@ final class ReadAheadQueue {
         }
     }
 
+    /** The charge of each request covers the heap of one waiting fragment, and that of the reader's call covers two. */
+    private int getMaxFragmentCount() {
+        return requests.size() + 2;
+    }
+
     private Fragment findFragment(long offset) {
         if (fragments.isEmpty()) {
-            fragments.addAll(tag.call(() -> source.resolveFragments(segmentId, offset, endOffset)));
+            fragments.addAll(
+                    tag.call(() -> source.resolveFragments(segmentId, offset, endOffset, getMaxFragmentCount())));
         }
         Fragment fragment = fragments.peek();
         if (fragment == null || offset < fragment.startOffset() || offset >= fragment.getEndOffset()) {

@@ -39,15 +39,16 @@ final class SegmentSource implements ReadSource {
     }
 
     @Override
-    public List<Fragment> resolveFragments(long segmentId, long offset, long endOffset) {
+    public List<Fragment> resolveFragments(long segmentId, long offset, long endOffset, int maxCount) {
         return state.read(snapshot -> {
             Rejections.checkReadable(snapshot.requireSegment(segmentId), offset);
-            List<Fragment> inLog = resolveLogFragments(snapshot.findSections(segmentId), offset);
+            List<Fragment> inLog = resolveLogFragments(snapshot.findSections(segmentId), offset, maxCount);
             long checkpointedEndOffset = inLog.isEmpty()
                     ? endOffset
                     : Math.min(endOffset, inLog.getFirst().startOffset());
             return offset < checkpointedEndOffset
-                    ? extentResolver.resolveFragments(snapshot.tables(), segmentId, offset, checkpointedEndOffset)
+                    ? extentResolver.resolveFragments(
+                            snapshot.tables(), segmentId, offset, checkpointedEndOffset, maxCount)
                     : inLog;
         });
     }
@@ -65,11 +66,13 @@ final class SegmentSource implements ReadSource {
     }
 
     /** Consecutive small sections in memory form one fragment, since each fragment costs a task and an event. */
-    private List<Fragment> resolveLogFragments(List<Snapshot.Section> sections, long offset) {
+    private List<Fragment> resolveLogFragments(List<Snapshot.Section> sections, long offset, int maxCount) {
         sections.removeIf(section -> section.operations().payloadLength() == 0
                 || section.operations().getEndOffset() <= offset);
         List<Fragment> fragments = new ArrayList<>();
-        for (int startIndex = 0, endIndex; startIndex < sections.size(); startIndex = endIndex) {
+        for (int startIndex = 0, endIndex;
+                startIndex < sections.size() && fragments.size() < maxCount;
+                startIndex = endIndex) {
             Snapshot.Section first = sections.get(startIndex);
             boolean inMemory = first.chunk().hasContent();
             int runBytes = first.operations().payloadLength();
@@ -82,7 +85,7 @@ final class SegmentSource implements ReadSource {
                     endIndex++) {
                 runBytes += sections.get(endIndex).operations().payloadLength();
             }
-            List<Snapshot.Section> run = sections.subList(startIndex, endIndex);
+            List<Snapshot.Section> run = List.copyOf(sections.subList(startIndex, endIndex));
             long startOffset = first.operations().startOffset();
             fragments.add(
                     inMemory

@@ -17,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The container's state at one committed log position. Immutable and thread-safe; lookups block on table reads.
@@ -93,8 +95,8 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     public Map<String, SegmentState> loadSegmentsByName(List<String> names) {
         Map<String, SegmentState> segments = new LinkedHashMap<>();
         if (!names.isEmpty()) {
-            Map<String, Optional<Long>> changes = getNameChanges();
             List<Optional<Long>> storedIds = tables.getSegmentIds(names);
+            Map<String, Optional<Long>> changes = getNameChanges(Set.copyOf(names)::contains);
             List<Long> segmentIds = new ArrayList<>();
             for (int index = 0; index < names.size(); index++) {
                 changes.getOrDefault(names.get(index), storedIds.get(index)).ifPresent(segmentIds::add);
@@ -104,19 +106,25 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         return segments;
     }
 
-    /** Returns the final segment id of each name that the log changes; empty if the name ends up free. */
-    public Map<String, Optional<Long>> getNameChanges() {
+    /** Returns the final segment id of each selected name that the log changes; empty if the name ends up free. */
+    public Map<String, Optional<Long>> getNameChanges(Predicate<String> isSelected) {
         Map<String, Optional<Long>> changes = new LinkedHashMap<>();
         for (LiveChunk chunk : log) {
             for (LogOperation operation : chunk.getHeader().getControlOperations()) {
-                if (operation instanceof LogOperation.DeleteSegment delete) {
+                if (operation instanceof LogOperation.DeleteSegment delete && isSelected.test(delete.name())) {
                     changes.put(delete.name(), Optional.empty());
-                } else if (operation instanceof LogOperation.CreateSegment create) {
+                } else if (operation instanceof LogOperation.CreateSegment create && isSelected.test(create.name())) {
                     changes.put(create.name(), Optional.of(create.segmentId()));
                 }
             }
         }
         return changes;
+    }
+
+    public boolean isDeletedInLog(long segmentId) {
+        return findSections(segmentId).stream()
+                .flatMap(section -> section.operations().getControlOperations().stream())
+                .anyMatch(LogOperation.DeleteSegment.class::isInstance);
     }
 
     /** Returns those of the writers that exist. */

@@ -13,6 +13,7 @@ import io.epochstore.core.format.table.TableSettings;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -213,9 +214,15 @@ class MetadataViewTest {
                         batch.putSegmentName(name, names.indexOf(name));
                     }));
 
-            assertThat(view.listSegments("", "", 10)).map(SegmentRow::name).isEqualTo(names);
-            assertThat(view.listSegments("b", "", 2)).map(SegmentRow::name).containsExactly("b", "b/1");
-            assertThat(view.listSegments("b", "b/1", 10)).map(SegmentRow::name).containsExactly("b/2", "b/é");
+            assertThat(view.scanSegmentNames("", "").limit(10))
+                    .map(Map.Entry::getKey)
+                    .isEqualTo(names);
+            assertThat(view.scanSegmentNames("b", "").limit(2))
+                    .map(Map.Entry::getKey)
+                    .containsExactly("b", "b/1");
+            assertThat(view.scanSegmentNames("b", "b/1").limit(10))
+                    .map(Map.Entry::getKey)
+                    .containsExactly("b/2", "b/é");
         });
     }
 

@@ -60,7 +60,7 @@ class ReadAheadBenchmark {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record ColdSource(Environment environment, int extentBytes, byte[] content) implements ReadSource {
         @Override
-        public List<Fragment> resolveFragments(long segmentId, long offset, long endOffset) {
+        public List<Fragment> resolveFragments(long segmentId, long offset, long endOffset, int maxCount) {
             return List.of(new Fragment(offset, extentBytes, 0, (_, length) -> {
                 // The data and its checksums are two parallel GETs.
                 double latencyMillis = Math.max(sampleLatencyMillis() + length / 90e3, sampleLatencyMillis());

@@ -43,9 +43,9 @@ class SegmentReaderTest {
         }
 
         @Override
-        public List<Fragment> resolveFragments(long segmentId, long offset, long endOffset) {
+        public List<Fragment> resolveFragments(long segmentId, long offset, long endOffset, int maxCount) {
             var key = new PackKey(0, 1, generation);
-            return LongStream.range(offset / 100, offset / 100 + 3)
+            return LongStream.range(offset / 100, offset / 100 + Math.min(3, maxCount))
                     .mapToObj(index ->
                             new Fragment(index * 100, 100, 0, (start, length) -> readRange(key, start, length)))
                     .toList();
