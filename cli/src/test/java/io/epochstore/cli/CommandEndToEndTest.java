@@ -17,6 +17,7 @@ import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.ErrorReason;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -93,6 +94,64 @@ class CommandEndToEndTest {
                         .getText())
                 .isEqualTo("012");
         assertThat(runCommand("segment", "append", name).getText()).contains("Appended 0 bytes");
+    }
+
+    @Test
+    void delayedAppendOfFailedUploadDoesNotFollowItsContinuation() throws Exception {
+        byte[] input = "abc".getBytes(UTF_8);
+        try (var interceptor = new InterceptingNode(getOwnerAddress(), () -> {})) {
+            runMain(input, "segment", "append", name, "--server", interceptor.getAddress())
+                    .assertFailure(ExitCodes.OUTCOME_UNKNOWN, "0 bytes of the input");
+            assertThat(runWithInput(input, "segment", "append", name, "--expected-offset=10")
+                            .getText())
+                    .contains("3 bytes at offset 10");
+
+            assertThat(interceptor.deliverWithheldAppend().getError().getReason())
+                    .isEqualTo(ErrorReason.OFFSET_MISMATCH);
+        }
+        assertThat(runCommand("segment", "read", name).getText()).isEqualTo("0123456789abc");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 3", "true, 0"})
+    void appendContinuesAfterAnotherWritersAppend(boolean atomic, int precedingBytes) {
+        long segmentId = cluster.client().getSegmentInfo(name).join().segmentId();
+        byte[] content = RunningCluster.createRandomBytes(5 << 20);
+        var input = new ByteArrayInputStream(content) {
+            @Override
+            public synchronized int read(byte[] buffer, int index, int length) {
+                if (pos < precedingBytes) {
+                    return super.read(buffer, index, precedingBytes);
+                }
+                if (pos == precedingBytes) {
+                    waitForLength(10L + precedingBytes);
+                    cluster.client()
+                            .openWriter(segmentId)
+                            .join()
+                            .append(new byte[] {'!'})
+                            .join();
+                } else if (pos == count && !atomic) {
+                    waitForLength(11L + count);
+                }
+                return super.read(buffer, index, length);
+            }
+        };
+
+        assertThat(runMain(
+                                input,
+                                new StringWriter(),
+                                "segment",
+                                "append",
+                                name,
+                                "--atomic=" + atomic,
+                                getServerOption())
+                        .getText())
+                .contains("%s bytes at offset %s".formatted(content.length, precedingBytes == 0 ? 11 : 10));
+
+        ByteString expected = ByteString.copyFrom(content, 0, precedingBytes)
+                .concat(ByteString.copyFromUtf8("!"))
+                .concat(ByteString.copyFrom(content).substring(precedingBytes));
+        assertThat(runCommand("segment", "read", name, "--offset=10").output()).isEqualTo(expected);
     }
 
     @Test
@@ -366,6 +425,17 @@ class CommandEndToEndTest {
     @Test
     void nodeRefusesBucketWhoseSettingsCannotBeRead() throws IOException {
         runNodeOnStubStore(412).assertFailure(ExitCodes.INVALID_INPUT, "cannot check its settings: GET ?lifecycle");
+    }
+
+    private String getOwnerAddress() {
+        return cluster.getOwner(cluster.client().getSegmentInfo(name).join().segmentId())
+                .getAddress();
+    }
+
+    private void waitForLength(long length) {
+        while (cluster.client().getSegmentInfo(name).join().length() < length) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        }
     }
 
     /** The stub returns the cluster record for every key, and denies access to the bucket's settings. */

@@ -2,52 +2,87 @@ package io.epochstore.cli.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.client.AppendResult;
+import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.EpochstoreException;
+import io.epochstore.client.RequestRefusedException;
+import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.ErrorReason;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Appends an input stream to a segment, with memory bounded by the client's append buffer. For one use. */
+/**
+ * Appends an input stream to a segment, with memory bounded by the client's append buffer. For one use.
+ *
+ * <p>An append can reach the node after this process has exited and another has continued the upload. Appends are therefore
+ * conditional until a refusal proves that the segment has a concurrent writer.
+ */
 final class InputAppender {
     private static final int STREAMING_APPEND_BYTES = 256 << 10;
     private static final long WRITER_REMOVAL_TIMEOUT_SECONDS = 1;
 
-    private final SegmentWriter writer;
-    private final @Nullable Long expectedOffset;
+    private final EpochstoreClient client;
+    private final boolean interleavingAllowed;
     private final AtomicLong acknowledgedBytes = new AtomicLong();
     private final AtomicLong firstOffset = new AtomicLong(Long.MAX_VALUE);
+    private final Queue<ByteString> unacknowledgedPayloads = new ConcurrentLinkedQueue<>();
 
-    /** Completes when the input has ended or an append has failed, and fails if the input cannot be submitted. */
-    private final CompletableFuture<Void> submission = new CompletableFuture<>();
+    private SegmentWriter writer;
 
-    private long submittedBytes;
-    private volatile CompletableFuture<?> lastCallback = CompletableFuture.completedFuture(null);
+    /** The expected offset of the next append, or null if appends are unconditional. */
+    private @Nullable Long nextOffset;
+
+    /** Completes with the exception of the first failed append of {@link #writer}. */
+    private CompletableFuture<Throwable> writerFailure = new CompletableFuture<>();
+
+    private CompletableFuture<?> lastCallback = CompletableFuture.completedFuture(null);
 
     /** If {@code expectedOffset} is set, the input must be stored contiguously from that offset. */
-    InputAppender(SegmentWriter writer, @Nullable Long expectedOffset) {
-        this.writer = writer;
-        this.expectedOffset = expectedOffset;
+    InputAppender(EpochstoreClient client, SegmentInfo segment, @Nullable Long expectedOffset) {
+        this.client = client;
+        this.interleavingAllowed = expectedOffset == null;
+        this.nextOffset = requireNonNullElse(expectedOffset, segment.length());
+        this.writer = client.openWriter(segment.segmentId()).join();
     }
 
     /** Sends the bytes of each read at once, so that a slow pipe is not buffered. */
     Summary appendStream(InputStream input) throws IOException {
-        // A read can block indefinitely, and must not delay the report of a failed append.
-        Thread.ofPlatform().daemon().name("input-reader").start(() -> submitStream(input));
+        // A read can block indefinitely, and must delay neither a resend nor the report of a failed append.
+        ExecutorService reader = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name("input-reader").factory());
+        byte[] buffer = new byte[STREAMING_APPEND_BYTES];
         try {
-            submission.join();
-        } catch (CompletionException failure) {
+            while (true) {
+                var read = CompletableFuture.supplyAsync(() -> readPayload(input, buffer), reader);
+                do {
+                    CompletableFuture.anyOf(writerFailure, read).join();
+                } while (resendAfterMismatch());
+                if (writerFailure.isDone() || read.join().isEmpty()) {
+                    break;
+                }
+                submitAppend(read.join());
+            }
+        } catch (CompletionException readFailure) {
             var _ = awaitSummary();
-            throw createFailure(requireNonNull(failure.getCause()));
+            throw createFailure(requireNonNull(readFailure.getCause()));
+        } finally {
+            reader.shutdown();
         }
         return awaitSummary();
     }
@@ -69,35 +104,64 @@ final class InputAppender {
         return acknowledgedBytes + " bytes acknowledged";
     }
 
-    private void submitStream(InputStream input) {
+    /** Returns an empty payload at the end of {@code input}. */
+    private static ByteString readPayload(InputStream input, byte[] buffer) {
         try {
-            byte[] buffer = new byte[STREAMING_APPEND_BYTES];
-            for (int length = input.read(buffer); length > 0 && !submission.isDone(); length = input.read(buffer)) {
-                submitAppend(ByteString.copyFrom(buffer, 0, length));
-            }
-            submission.complete(null);
-        } catch (IOException | RuntimeException | Error failure) {
-            submission.completeExceptionally(failure);
+            return ByteString.copyFrom(buffer, 0, Math.max(0, input.read(buffer)));
+        } catch (IOException failure) {
+            throw new CompletionException(failure);
         }
     }
 
     private void submitAppend(ByteString payload) {
-        int sizeBytes = payload.size();
-        CompletableFuture<AppendResult> append = expectedOffset == null
-                ? writer.append(payload)
-                : writer.appendAt(expectedOffset + submittedBytes, payload);
-        submittedBytes += sizeBytes;
-        lastCallback = append.whenComplete((result, failure) -> {
+        unacknowledgedPayloads.add(payload);
+        sendAppend(payload);
+    }
+
+    private void sendAppend(ByteString payload) {
+        CompletableFuture<AppendResult> append;
+        if (nextOffset == null) {
+            append = writer.append(payload);
+        } else {
+            append = writer.appendAt(nextOffset, payload);
+            nextOffset += payload.size();
+        }
+        CompletableFuture<Throwable> firstFailure = writerFailure;
+        // A failed writer returns a failed future at once, which must not overtake the results of earlier appends.
+        lastCallback = lastCallback.thenCompose(_ -> append.handle((result, failure) -> {
             if (failure == null) {
                 firstOffset.accumulateAndGet(result.offset(), Math::min);
-                acknowledgedBytes.addAndGet(sizeBytes);
+                acknowledgedBytes.addAndGet(unacknowledgedPayloads.remove().size());
             } else {
-                submission.complete(null);
+                firstFailure.complete(failure);
             }
-        });
+            return null;
+        }));
+    }
+
+    /** If a concurrent writer has caused a refusal, resends the refused payloads unconditionally and returns true. */
+    private boolean resendAfterMismatch() throws IOException {
+        if (!interleavingAllowed
+                || !(writerFailure.getNow(null) instanceof RequestRefusedException refusal)
+                || refusal.getReason() != ErrorReason.OFFSET_MISMATCH) {
+            return false;
+        }
+        try {
+            writer = client.openWriter(writer.getSegmentId(), writer.getWriterId())
+                    .join();
+        } catch (CompletionException failure) {
+            throw createFailure(requireNonNull(failure.getCause()));
+        }
+        writerFailure = new CompletableFuture<>();
+        nextOffset = null;
+        List.copyOf(unacknowledgedPayloads).forEach(this::sendAppend);
+        return true;
     }
 
     private Summary awaitSummary() throws IOException {
+        do {
+            lastCallback.join();
+        } while (resendAfterMismatch());
         try {
             // A failed removal only leaves a row of metadata.
             writer.closeAndRemove()
@@ -107,7 +171,6 @@ final class InputAppender {
         } catch (EpochstoreException failure) {
             throw createFailure(failure);
         }
-        lastCallback.exceptionally(_ -> null).join();
         return new Summary(acknowledgedBytes.get() == 0 ? null : firstOffset.get(), acknowledgedBytes.get());
     }
 

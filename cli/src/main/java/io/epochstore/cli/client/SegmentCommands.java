@@ -79,8 +79,7 @@ public final class SegmentCommands {
                 "standard input is closed or is a directory");
         try (InputStream input = standardInput ? System.in : Files.newInputStream(file);
                 EpochstoreClient client = connection.connectClient()) {
-            var appender = new InputAppender(
-                    client.openWriter(name.getInfo(client).segmentId()).join(), expectedOffset);
+            var appender = new InputAppender(client, name.getInfo(client), expectedOffset);
             InputAppender.Summary summary;
             try (var _ = new ProgressReporter(command, appender::formatProgress)) {
                 summary = atomic ? appender.appendAtomically(input) : appender.appendStream(input);
