@@ -15,6 +15,7 @@ import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentOutputStream;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.client.Subscription;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AppendHeader;
@@ -203,6 +204,27 @@ class ApiEndToEndTest {
 
         assertThat(results.getFirst().join().offset()).isEqualTo(AppendResult.UNKNOWN_OFFSET);
         assertThat(results.getLast().join().offset()).isEqualTo(9L * appendCount);
+    }
+
+    @Test
+    void expiredResendWithAnotherPayloadFails() {
+        writer.append(PAYLOAD).join();
+        writer.append(PAYLOAD).join();
+        SegmentWriter resumed =
+                client.resumeWriter(segmentId, writer.getWriterId(), 1).join();
+        ByteString otherPayload = ByteString.copyFromUtf8("987654321");
+
+        var expiredResend = resumed.append(otherPayload);
+        var _ = resumed.append(PAYLOAD);
+        var lastResend = resumed.append(otherPayload);
+        var newAppend = resumed.append(otherPayload);
+
+        assertRefused(lastResend, ErrorReason.RESEND_MISMATCH);
+        assertRefused(newAppend, ErrorReason.RESEND_MISMATCH);
+        assertThat(client.getSegmentInfo(segmentId).join().length()).isEqualTo(27);
+        KnownBug.expectFailure(
+                "bug-expired-resend-not-compared",
+                () -> assertThat(expiredResend).isCompletedExceptionally());
     }
 
     @Test
