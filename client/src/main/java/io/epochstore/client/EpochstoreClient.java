@@ -146,7 +146,8 @@ public final class EpochstoreClient implements AutoCloseable {
 
     /**
      * Creates an empty segment at most once, or fails with {@link ErrorReason#SEGMENT_EXISTS}. Fails with
-     * {@link OutcomeUnknownException} if a reply is lost and the name may have been deleted by the time of the retry.
+     * {@link OutcomeUnknownException} if a reply is lost and, by the time of the retry, the name may have been deleted or
+     * belongs to another call's segment.
      *
      * @param name 1 to 255 bytes of UTF-8 without control characters
      */

@@ -34,14 +34,6 @@ final class Errors {
         };
     }
 
-    /** Returns whether {@code error} also proves that no earlier attempt of a unary call has a lasting effect. */
-    static boolean isConclusive(ErrorDetail error) {
-        return switch (error.getReason()) {
-            case INVALID_ARGUMENT, SEGMENT_NOT_FOUND, SEGMENT_EXISTS -> true;
-            default -> false;
-        };
-    }
-
     /** Expresses the premature end of a call to {@code address} as the error that is handled in the same way. */
     static ErrorDetail fromStatus(String address, Status status) {
         Throwable cause = status.getCause();

@@ -6,10 +6,7 @@ import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.util.OptionalLong;
 
-/**
- * A definite refusal: the request has no effect on any segment that exists, and will have none. An attempt whose reply
- * was lost may have applied to a segment that has since been deleted.
- */
+/** A definite refusal: no attempt of the request has had an effect, and none will. */
 public final class RequestRefusedException extends EpochstoreException {
     private static final long serialVersionUID = 1;
 

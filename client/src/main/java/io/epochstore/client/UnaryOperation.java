@@ -82,8 +82,6 @@ final class UnaryOperation<Q, R> extends RoutedOperation implements NodeCall.Han
         call = null;
         if (Errors.isAmbiguous(error)) {
             recordAmbiguousAttempt();
-        } else if (Errors.isConclusive(error)) {
-            possiblyApplied = false;
         }
         VersionCheck<Q> check = method.versionCheck();
         if (error.getReason() == ErrorReason.VERSION_MISMATCH

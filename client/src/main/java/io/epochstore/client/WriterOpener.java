@@ -177,9 +177,7 @@ final class WriterOpener {
         void completeResult(OpenWriterReply reply) {
             ErrorDetail error = reply.getError();
             if (reply.hasError()) {
-                failResult(
-                        new RequestRefusedException(error),
-                        Errors.isAmbiguous(error) || (mayHaveFenced() && !Errors.isConclusive(error)));
+                failResult(new RequestRefusedException(error), Errors.isAmbiguous(error) || mayHaveFenced());
             } else {
                 result.complete(reply);
             }

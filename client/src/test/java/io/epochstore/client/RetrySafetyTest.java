@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.OpenWriterReply;
+import io.epochstore.protocol.v1.OpenWriterResponse;
 import io.epochstore.protocol.v1.SegmentResponse;
 import io.grpc.Status;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -94,6 +97,44 @@ class RetrySafetyTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void createWithLostReplyIsUnknownIfItsNameHasAnotherSegment() throws Exception {
+        var result = client.createSegment(findNameInFirstContainer());
+        nodeA.creates.take().complete(createMismatch(4));
+        nodeA.creates.take().fail(Status.UNAVAILABLE);
+        nodeA.creates.take().complete(createRefusal(ErrorReason.SEGMENT_EXISTS));
+
+        assertFailed(result, OutcomeUnknownException.class);
+    }
+
+    @Test
+    void createIsRefusedIfOnlyItsVersionRequestLostTheReply() throws Exception {
+        var result = client.createSegment(findNameInFirstContainer());
+        nodeA.creates.take().fail(Status.UNAVAILABLE);
+        nodeA.creates.take().complete(createRefusal(ErrorReason.SEGMENT_EXISTS));
+
+        assertRefused(result, ErrorReason.SEGMENT_EXISTS);
+    }
+
+    @Test
+    void mutationWithLostReplyIsUnknownIfItsSegmentIsDeleted() throws Exception {
+        var result = client.truncateSegment(SEGMENT_ID, 100);
+        nodeA.truncations.take().fail(Status.UNAVAILABLE);
+        nodeA.truncations.take().complete(createRefusal(ErrorReason.SEGMENT_NOT_FOUND));
+
+        assertFailed(result, OutcomeUnknownException.class);
+    }
+
+    @Test
+    void fencingOpenWithLostReplyIsUnknownIfItsSegmentIsDeleted() throws Exception {
+        var result = client.openWriter(SEGMENT_ID, new UUID(0, 1));
+        refuseOpen(createMismatch(4).getError());
+        nodeA.opens.take().fail(Status.UNAVAILABLE);
+        refuseOpen(createRefusal(ErrorReason.SEGMENT_NOT_FOUND).getError());
+
+        assertFailed(result, OutcomeUnknownException.class);
+    }
+
+    @Test
     void undeliveredResultsAreNeitherAcknowledgedNorDisplaced() throws Exception {
         SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
         SegmentWriter otherWriter = openWriter(nodeA, SEGMENT_ID);
@@ -131,6 +172,20 @@ class RetrySafetyTest extends ScriptedClusterFixture {
         }
 
         assertThat(results.join().get(appendCount - 1).join().sequence()).isEqualTo(appendCount);
+    }
+
+    private void refuseOpen(ErrorDetail error) throws InterruptedException {
+        nodeA.opens
+                .take()
+                .complete(OpenWriterResponse.newBuilder()
+                        .addReplies(OpenWriterReply.newBuilder().setError(error))
+                        .build());
+    }
+
+    private static SegmentResponse createRefusal(ErrorReason reason) {
+        return SegmentResponse.newBuilder()
+                .setError(ErrorDetail.newBuilder().setReason(reason))
+                .build();
     }
 
     private static SegmentResponse createMismatch(long currentVersion) {

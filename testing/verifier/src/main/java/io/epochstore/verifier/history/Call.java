@@ -14,16 +14,9 @@ public record Call(String client, long startMicros, long endMicros, long segment
     public static final String READ_BACK_CLIENT = "read-back";
     public static final String SCENARIO_CLIENT = "scenario";
 
-    /**
-     * Returns whether the call may have changed its segment. A Java client's refusal promises no effect only on segments that
-     * still exist, since an earlier attempt can precede the deletion. For appends it reports an unknown outcome instead.
-     */
+    /** Returns whether the call may have changed its segment. */
     public boolean mayHaveEffect() {
-        return hasSucceeded()
-                || result instanceof Result.Unknown
-                || (wasRefusedWith(ErrorReason.SEGMENT_NOT_FOUND)
-                        && !wasSentByRawClient()
-                        && !(request instanceof Request.Append));
+        return hasSucceeded() || result instanceof Result.Unknown;
     }
 
     public boolean hasSucceeded() {

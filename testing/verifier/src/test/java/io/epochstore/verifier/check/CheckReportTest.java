@@ -263,6 +263,27 @@ class CheckReportTest {
     }
 
     @Test
+    void detectsRefusedCreateThatApplied() {
+        long startMicros = timeMicros;
+        addCall("other", 8, new Request.Lookup("b"), new Result.Description(8, "b", 0, 0, false));
+        addCall("other", 8, new Request.Delete(), DONE);
+        addCall("other", 9, new Request.Create("b"), new Result.Description(9, "b", 0, 0, false));
+        Result refusal = createRefusal(ErrorReason.SEGMENT_EXISTS);
+        calls.add(new Call("client", startMicros, timeMicros + 1, Call.NO_SEGMENT, new Request.Create("b"), refusal));
+        assertViolates(CreatesApplyAtMostOnce.class, "segmentId=8");
+    }
+
+    @Test
+    void detectsRefusedSealThatApplied() {
+        long startMicros = timeMicros;
+        addCall(new Request.GetInfo(), describeSegment(0, 28, true));
+        addCall(new Request.Delete(), DONE);
+        Result refusal = createRefusal(ErrorReason.SEGMENT_NOT_FOUND);
+        calls.add(new Call("other", startMicros, timeMicros + 1, SEGMENT_ID, new Request.Seal(), refusal));
+        assertViolates(SealsAndDeletionsAreFinal.class, "sealed=true");
+    }
+
+    @Test
     void detectsRetentionThatSplitsAnAppend() {
         addCall(new Request.SetRetention(0, 14), describeSegment(7, 28, false));
         assertViolates(TruncationIsExact.class, "splits");
