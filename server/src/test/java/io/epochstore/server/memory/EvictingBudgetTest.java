@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryBudget.Urgency;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.server.memory.EvictingBudget.Account;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Large accounts can use 7,168 of the 8,192 bytes, and an account of up to 32 bytes is small. */
@@ -49,6 +51,24 @@ class EvictingBudgetTest {
 
         assertThat(accountCount).isEqualTo(252);
         assertThat(openAccount("light", 0).tryCharge(32)).isTrue();
+    }
+
+    @Test
+    void uploadsThatShareASaturatedLinkAreNotEvicted() {
+        List<Account> uploads = IntStream.range(0, 10)
+                .mapToObj(index -> openAccount("upload" + index, 700))
+                .toList();
+        // The link carries 1/40 of the budget in each stall timeout, as 100 Mbit/s does for a default node's requests.
+        for (int step = 0; step < 10; step++) {
+            nowNanos += STALL_TIMEOUT.toNanos() / 10;
+            uploads.forEach(upload -> upload.recordTransfer(2));
+        }
+
+        openAccount("next", 0).tryCharge(700);
+
+        KnownBug.expectFailure(
+                "bug-slow-transfers-evict-each-other",
+                () -> assertThat(evictedNames).isEmpty());
     }
 
     @Test
