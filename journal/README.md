@@ -3,6 +3,8 @@
 Each file records a design decision or an investigation: the problem, the options with their measurements, and what failed. An
 entry describes the code of its time, so its names and figures may be outdated. The [manual](../README.md#documentation) is current.
 
+Each `bug-*.md` file describes one bug. The [known issues](../README.md#known-issues) list those that are open.
+
 | Area | Entries |
 |---|---|
 | Fencing and state | [Takeover and fencing](takeover-and-fencing.md), [container state](container-state.md), [delayed requests](delayed-requests.md), [commit times](commit-clock.md), [writer lifetime](writer-lifetime.md), [second claimant](second-claimant.md), [log quorum](log-quorum.md), [read confirmation](read-confirmation.md) |
