@@ -295,12 +295,8 @@ final class TestCluster {
         store.setFaultInjector(request -> matcher.test(request) ? fault : new StoreFault.None());
     }
 
-    ContainerRuntime getRuntime(String nodeId) {
-        return Objects.requireNonNull(nodes.get(nodeId));
-    }
-
     MemoryBudget getAppendBudget(String nodeId) {
-        return getRuntime(nodeId).getAppendBudget();
+        return Objects.requireNonNull(nodes.get(nodeId)).getAppendBudget();
     }
 
     void clearFaults() {

@@ -34,7 +34,7 @@ class KnownIssuesTest {
             try (Stream<Path> paths = Files.walk(ROOT.resolve(module).resolve("src"))) {
                 for (Path source :
                         paths.filter(path -> path.toString().endsWith(".java")).toList()) {
-                    entries.addAll(findGroups("\"(bug-[a-z0-9.-]+)\"", Files.readString(source)));
+                    entries.addAll(findGroups("expectFailure\\(\\s*\"(bug-[a-z0-9.-]+)\"", Files.readString(source)));
                 }
             }
         }

@@ -47,8 +47,9 @@ record DeletionBatch(DurableVersion version, List<ChunkKey> journalKeys, List<Ga
     }
 
     /** Returns each key once, although the audit can mark a chunk that is already marked. */
-    List<ChunkKey> listKeys() {
+    List<String> formatKeys() {
         return Stream.concat(journalKeys.stream(), rows.stream().map(GarbageRow::key))
+                .map(ChunkKey::format)
                 .distinct()
                 .toList();
     }

@@ -43,12 +43,7 @@ final class Rebuild {
 
     /** What {@link Takeover#claimRebuilt} commits. */
     record Result(
-            long journalEnd,
-            long logEnd,
-            long repairedLogEnd,
-            JournalState snapshot,
-            List<SystemChunkKey> seals,
-            RepairReport report) {}
+            long journalEnd, long logEnd, JournalState snapshot, List<SystemChunkKey> seals, RepairReport report) {}
 
     private final RepairContext context;
     private final RepairOptions options;
@@ -81,7 +76,7 @@ final class Rebuild {
         segments = new SegmentDrafts(tables);
         rows = new SurvivingRows(tables, codec, segments, writers, output);
         replay = new LogReplay(context, segments, writers, output);
-        replay.replayLog(log, rows, journal.getCheckpointedLogEnd());
+        replay.replayLog(log, rows);
         segments.deleteSupersededSegments();
         disposal = new Disposal(context, journal, tables, rows, inventory);
     }
@@ -121,7 +116,6 @@ final class Rebuild {
         return new Result(
                 journal.getEndOffset(),
                 log.getEndOffset(),
-                replay.getAccountedEnd(),
                 snapshot,
                 SlotDisposal.listPermanentSeals(journal, log),
                 buildReport(extents.getLosses(), quarantined, released));

@@ -1,0 +1,15 @@
+# Open: a snapshot at the original's URI passes for the original
+
+- **Found by** the developers, by reasoning; an independent model tester then reproduced it at another endpoint, which is fixed.
+- **Symptom:** such a snapshot serves without acceptance if ZooKeeper is empty, or if it is no older than the last evidence. If only a test cluster resolves the URI to it, that cluster writes in the original's added buckets.
+- **Cause:** its URI, name, times and bytes are those that the original had.
+- **Fix:** none; see below.
+- **Cost:** none.
+- **Test:** the expected failures `StoreIdentityTest.oldSnapshotAtTheOriginalEndpointDoesNotServeWithEmptyZooKeeper` and `BucketOwnershipTest.snapshotAtTheUriOfTheOriginalDoesNotWriteInItsBuckets`.
+
+In history 1, all nodes crash at time t. In history 2, a snapshot is taken at t, an append is acknowledged, all nodes crash, and the snapshot replaces
+the store. If ZooKeeper is empty or was not written after t, a new node gets identical responses in both. It must serve in history 1, so it serves in
+history 2. Only a synchronous write of each commit outside the store would separate them. The same argument covers an empty ZooKeeper with the
+source of a move, a copy that a test cluster has served, or a backup without owner records.
+
+It does not cover a test cluster beside a *running* original, which could refuse a request in each added bucket. That was not built.
