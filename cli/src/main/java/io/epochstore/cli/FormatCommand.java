@@ -15,6 +15,7 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.server.assignment.Coordinator;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -80,7 +81,8 @@ final class FormatCommand implements Runnable {
             if (formatted && ifAbsent) {
                 cluster = ClusterRecord.load(buckets, rereader);
             } else {
-                List<String> findings = stores.findUnsafeServers();
+                List<String> findings = new ArrayList<>(stores.findUnsafeServers());
+                findings.addAll(stores.findIgnoredChecksums());
                 checkArgument(findings.isEmpty(), "%s", String.join("; ", findings));
                 stores.verifyAtomicCreate();
                 cluster = rereader.rereadOnFailure(

@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
@@ -41,7 +42,7 @@ public final class BucketSafetyOption {
     /** Throws if a bucket of {@code stores}, each of which has {@code existingKey}, is unsafe. Blocks. */
     void verifySafety(S3Stores stores, String existingKey, Environment environment) {
         CompletableFuture<List<String>> inspection =
-                environment.scheduler().fork("inspect-store", () -> inspectStore(stores, existingKey));
+                environment.scheduler().fork("inspect-store", () -> inspectAndProbeStore(stores, existingKey));
         stores.verifyAtomicCreate();
         List<String> findings = environment.scheduler().await(inspection);
         checkArgument(
@@ -52,11 +53,18 @@ public final class BucketSafetyOption {
                 finding -> LoggerFactory.getLogger(BucketSafetyOption.class).warn("{}", finding));
     }
 
+    private List<String> inspectAndProbeStore(S3Stores stores, String existingKey) {
+        return runChecks(List.of(() -> inspectStore(stores, existingKey), stores::findIgnoredChecksums));
+    }
+
     private List<String> inspectStore(S3Stores stores, String existingKey) {
+        return runChecks(List.of(stores::findUnsafeServers, () -> stores.findUnsafeSettings(existingKey)));
+    }
+
+    private List<String> runChecks(List<Supplier<List<String>>> checks) {
         List<String> findings = new ArrayList<>();
         try {
-            findings.addAll(stores.findUnsafeServers());
-            findings.addAll(stores.findUnsafeSettings(existingKey));
+            checks.forEach(check -> findings.addAll(check.get()));
         } catch (ObjectStoreException failure) {
             if (!unsafeBucketAccepted) {
                 throw failure;

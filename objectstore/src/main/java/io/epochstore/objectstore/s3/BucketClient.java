@@ -31,6 +31,7 @@ final class BucketClient implements AutoCloseable {
     private final Clock clock;
     private final StoreClock storeClock;
     private final DateHeaderParser dateParser = new DateHeaderParser();
+    private volatile boolean seaweedFsDetected;
 
     /** Takes ownership of {@code transport}. */
     BucketClient(
@@ -55,6 +56,11 @@ final class BucketClient implements AutoCloseable {
 
     StoreUri getUri() {
         return uri;
+    }
+
+    /** Returns whether any response so far came from SeaweedFS. */
+    boolean isSeaweedFsDetected() {
+        return seaweedFsDetected;
     }
 
     S3Request newBucketRequest(HttpMethod method) {
@@ -115,6 +121,9 @@ final class BucketClient implements AutoCloseable {
             Long dateMillis = dateParser.parseMillis(response.headers().get(HttpHeaderNames.DATE));
             if (dateMillis != null) {
                 storeClock.recordResponse(startNanos, dateMillis);
+            }
+            if (SeaweedFsDetector.isSeaweedFs(response)) {
+                seaweedFsDetected = true;
             }
             return response;
         });

@@ -55,7 +55,7 @@ final class BucketInspector {
         return findings;
     }
 
-    /** Returns a message if the server is distributed MinIO. */
+    /** Returns a message if the server is distributed MinIO or SeaweedFS. */
     List<String> findUnsafeServer() {
         String absentKey = ProbeObjects.KEY_PREFIX + "server";
         var identityCall = new S3Call<>(
@@ -66,6 +66,10 @@ final class BucketInspector {
         if (executeWithRetries(identityCall) && executeWithRetries(modeCall)) {
             addFinding("it is on distributed MinIO, which is unsupported: after a power loss or a loss of quorum,"
                     + " it can lose confirmed objects and accept two creates of one key");
+        }
+        if (client.isSeaweedFsDetected()) {
+            addFinding("it is on SeaweedFS, which is unsupported: it can lose confirmed objects in a power loss,"
+                    + " and when it removes an empty directory");
         }
         return findings;
     }

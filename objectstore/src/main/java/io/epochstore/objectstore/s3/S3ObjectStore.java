@@ -12,10 +12,12 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.http.UploadPause;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -124,10 +126,26 @@ final class S3ObjectStore implements ObjectStore {
             consumable.startUpload(key);
         }
         checkArgument(content.isReadable(), "content of %s is empty", key);
+        return new S3Call<>("PUT", key, newCreateRequest(key, content), content, S3Responses::decodeCreateResult);
+    }
+
+    /** Returns the conditional PUT of {@code key}, with the checksums of {@code content}. */
+    S3Request newCreateRequest(String key, ByteBuf content) {
         S3Request request = client.newObjectRequest(HttpMethod.PUT, key)
+                // Without a type, SeaweedFS stores an empty object if the connection closes before the body.
+                .putHeader("content-type", "application/octet-stream")
                 .putHeader("if-none-match", "*")
                 .putHeader("x-amz-checksum-crc32c", S3Protocol.computeChecksum(content));
-        return new S3Call<>("PUT", key, request, content, S3Responses::decodeCreateResult);
+        // SeaweedFS verifies only MD5, which costs too much CPU time to send to every store.
+        return client.isSeaweedFsDetected() ? request.putHeader("content-md5", computeMd5(content)) : request;
+    }
+
+    private static String computeMd5(ByteBuf content) {
+        try {
+            return Md5Utils.md5AsBase64(new ByteBufInputStream(Unpooled.wrappedBuffer(content.nioBuffers())));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     private S3Call<Optional<ObjectContent>> newReadCall(String key, ByteRange range) {

@@ -128,6 +128,14 @@ public final class S3Stores implements AutoCloseable {
         return inspectBuckets(client -> new BucketInspector(client, environment).findUnsafeServer());
     }
 
+    /** Returns a message for each bucket that accepts a PUT with a wrong checksum. Throws if one is unavailable. */
+    public List<String> findIgnoredChecksums() {
+        return inspectBuckets(client -> new ChecksumProbe(client, environment).isChecksumVerified()
+                ? List.of()
+                : List.of("bucket " + client.getUri().bucket()
+                        + ": it accepts a PUT with a wrong checksum, so corruption in transit would lose data"));
+    }
+
     /** Throws {@link IllegalArgumentException} if a bucket accepts several overlapping creates of one key. Blocks. */
     public void verifyAtomicCreate() {
         List<String> findings = inspectBuckets(client -> {
