@@ -70,11 +70,16 @@ public final class Coordinator implements AutoCloseable {
     /** Connects and registers in the background. No later view has a retention pause older than {@code storedPause}. */
     public void start(RetentionPause storedPause) {
         mergeRetentionPause(storedPause);
+        enableRegistration();
+        connect();
+    }
+
+    /** Registers in the background. A member without heartbeats is not live, and receives no container. Idempotent. */
+    public void enableRegistration() {
         executor.execute(() -> {
             znodes.enableRegistration();
             invalidateView();
         });
-        connect();
     }
 
     /** Connects in the background, and reads views without registering. Idempotent. */

@@ -89,6 +89,8 @@ public final class ClusterAgent implements AutoCloseable {
         this.detector = new FailureDetector(
                 transport, coordinator::pollHeartbeat, this::executeUnlessClosed, evaluationTask::schedule);
         this.controller = new Controller(this.self);
+        coordinator.addListener(_ -> executeUnlessClosed(() -> controller.observeRegistrations(
+                coordinator.getView(), environment.clock().nanoTime())));
     }
 
     public void start() {

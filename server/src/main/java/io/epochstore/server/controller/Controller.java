@@ -53,9 +53,11 @@ final class Controller {
     private final ProgressPolicy progress =
             new ProgressPolicy(containerId -> containers.get(containerId).getArrivals());
     private final Timer joinQuietPeriod = new Timer();
+    private final Timer registrationQuietPeriod = new Timer();
     private final Timer coldStartTimeout = new Timer();
     private final Timer balancingPause = new Timer();
     private final Timer evidenceInterval = new Timer();
+    private Set<Long> registeredMembers = Set.of();
     private int nextEvidenceId;
 
     Controller(long self) {
@@ -86,6 +88,7 @@ final class Controller {
     /** Keeps a member ready to succeed the controller, with takeover hints and failure histories. */
     void observeCluster(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
         var cluster = new Observation(self, view, peers, nowNanos);
+        observeRegistrations(view, nowNanos);
         observeMembers(cluster);
         while (containers.size() < view.assignment().getContainersCount()) {
             containers.add(new ContainerHistory(nowNanos));
@@ -98,6 +101,14 @@ final class Controller {
                 containers.get(report.getContainerId()).recordReport(member, report, nowNanos);
             }
         }
+    }
+
+    /** Records when the latest process registered. This member may call it before it has sent a heartbeat. */
+    void observeRegistrations(ClusterView view, long nowNanos) {
+        if (!registeredMembers.containsAll(view.registrations().keySet())) {
+            registrationQuietPeriod.extendDeadline(JOIN_QUIET_PERIOD, nowNanos);
+        }
+        registeredMembers = Set.copyOf(view.registrations().keySet());
     }
 
     /** Returns whether this member, which is not the controller, may replace the controller. */
@@ -169,7 +180,9 @@ final class Controller {
         if (joined.stream().anyMatch(member -> members.getUptime(member) == Uptime.STARTING)) {
             balancingPause.clear();
         }
-        if (!joinQuietPeriod.isRunning(nowNanos)) {
+        boolean allJoined = !registrationQuietPeriod.isRunning(nowNanos)
+                && members.getIncarnations().containsAll(registeredMembers);
+        if (allJoined || !joinQuietPeriod.isRunning(nowNanos)) {
             coldStartTimeout.clear();
         } else if (!coldStartTimeout.isStarted()
                 && view.assignment().getContainersList().stream()

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node out of its cluster until it has passed the {@link JoinCheck} and its ensemble has the store, and reports
- * a failure if either stops being true. Until then the node is not registered, so it cannot become an owner or the
+ * a failure if either stops being true. Until then the node sends no heartbeat, so it cannot become an owner or the
  * controller. Thread-safe.
  */
 public final class IdentityGuard implements MeterBinder, AutoCloseable {
@@ -179,6 +179,8 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
             }
             searchRecordsAfterRestore();
             if (!arbiter.tryAcquireStore()) {
+                // The first controller then knows which nodes to expect, and need not wait for further ones.
+                context.coordinator().enableRegistration();
                 return false;
             }
             UUID storeId =

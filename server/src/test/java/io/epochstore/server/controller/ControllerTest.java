@@ -9,6 +9,7 @@ import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.heartbeat.PeerHealth;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,22 @@ class ControllerTest extends ControllerFixture {
     @Test
     void staggeredColdStartOpensEachContainerOnce() {
         assertThat(assignment.getContainersList()).allMatch(entry -> entry.getServing() && entry.getEpoch() == 1);
+        assertThat(List.of(1L, 2L, 3L)).allMatch(member -> countContainers(member) == 4);
+    }
+
+    @Test
+    void coldStartEndsOnceAllMembersThatRegisteredEarlyAreLive() {
+        controller = new Controller(1);
+        assignment = ClusterView.createEmpty(CONTAINER_COUNT).assignment();
+        controller.observeRegistrations(createView(), nowNanos);
+        nowNanos += Duration.ofSeconds(5).toNanos();
+        failures.put(3L, PeerHealth.Missing.UNKNOWN);
+        runForSeconds(1);
+        assertThat(countContainers(1)).isZero();
+
+        failures.clear();
+        runStep();
+
         assertThat(List.of(1L, 2L, 3L)).allMatch(member -> countContainers(member) == 4);
     }
 

@@ -67,7 +67,15 @@ final class ClusterSimulation {
     }
 
     static Result runSeed(long seed, FaultKind kind) {
-        return runSeed(seed, kind.getMinNodeCount(), run -> run.runSingleFault(kind));
+        return runSeed(
+                seed,
+                kind.getMinNodeCount(),
+                run -> run.runFault(duration -> run.injector.injectFault(kind, duration)));
+    }
+
+    /** Every node crashes and ZooKeeper loses its data, which random overlapping faults rarely achieve. */
+    static Result runTotalOutage(long seed) {
+        return runSeed(seed, 2, run -> run.runFault(run.injector::injectTotalOutage));
     }
 
     private static Result runSeed(long seed, int minNodeCount, Consumer<ClusterSimulation> faultPhase) {
@@ -93,12 +101,12 @@ final class ClusterSimulation {
         }
     }
 
-    private void runSingleFault(FaultKind kind) {
+    private void runFault(Consumer<Duration> injection) {
         workload.startClients(Duration.ofMinutes(2));
         scheduler.sleep(choices.drawDuration(4000, 10_000));
         Duration duration =
                 choices.drawOneIn(4) ? choices.drawDuration(200, 15_000) : choices.drawDuration(15_000, 30_000);
-        injector.injectFault(kind, duration);
+        injection.accept(duration);
         scheduler.sleep(duration.plus(choices.drawDuration(3000, 15_000)));
     }
 

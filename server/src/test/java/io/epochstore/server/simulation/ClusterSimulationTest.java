@@ -34,6 +34,15 @@ class ClusterSimulationTest {
         assertThat(acknowledgementCount.sum()).isPositive();
     }
 
+    @Test
+    void invariantsHoldAfterLossOfAllNodesAndZooKeeperData() {
+        SeedRunner.assertNoFailures(SeedRunner.findFailures(
+                "seed",
+                LongStream.range(FIRST_SEED, FIRST_SEED + Long.getLong("simulation.outageSeedCount", 45)),
+                seed -> Invariant.checkAll(
+                        ClusterSimulation.runTotalOutage(seed).history())));
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 3, 6, 16})
     void seedReplaysExactly(long seed) {

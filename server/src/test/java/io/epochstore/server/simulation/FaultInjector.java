@@ -81,6 +81,16 @@ final class FaultInjector {
         });
     }
 
+    /** Kills every node, and restarts the nodes and an empty ZooKeeper after {@code duration}. */
+    void injectTotalOutage(Duration duration) {
+        List<Cancellable> faults = new ArrayList<>(List.of(restartZooKeeper(SimulatedZooKeeper.Snapshot.EMPTY)));
+        cluster.getNodeHosts().forEach(host -> faults.add(stopNode(host, cluster.getNode(host)::kill)));
+        for (FaultKind kind : List.of(FaultKind.ZOOKEEPER_DATA_LOSS, FaultKind.MASS_CRASH)) {
+            history.addEvent(new Fault(kind, cluster.getNodeHosts(), simulation.getElapsedTime(), duration));
+        }
+        simulation.schedule(duration, () -> faults.forEach(Cancellable::cancel));
+    }
+
     /** Adds the hosts other than {@code victim} that the fault impairs to {@code faultyHosts}. */
     private Cancellable startFault(FaultKind kind, String victim, String controller, List<String> faultyHosts) {
         SimulatedNode node = cluster.getNode(victim);
