@@ -30,6 +30,7 @@ import io.epochstore.server.monitoring.MonitoredNode;
 import io.epochstore.server.rpc.AdminService;
 import io.epochstore.server.rpc.PeerClient;
 import io.epochstore.server.rpc.PeerService;
+import io.epochstore.server.rpc.RetentionBarrier;
 import io.epochstore.server.rpc.RoutingService;
 import io.epochstore.server.rpc.SegmentService;
 import io.epochstore.server.rpc.call.RequestRouter;
@@ -103,9 +104,10 @@ public final class NodeAssembly {
         this.host = new ContainerHost(context);
 
         var router = new RequestRouter(host, routingTable);
-        this.adminService =
-                new AdminService(clusterId, statusUrl, context, host, storeMonitor, router, retentionPause, identity);
-        var peerService = new PeerService(host, adminService, coordinator, identity, scheduler);
+        var retentionBarrier = new RetentionBarrier(context, host, peerClient);
+        this.adminService = new AdminService(
+                clusterId, statusUrl, context, host, storeMonitor, router, retentionPause, retentionBarrier, identity);
+        var peerService = new PeerService(host, adminService, coordinator, identity, retentionBarrier, scheduler);
         this.routingService = new RoutingService(clusterId, coordinator, routingTable);
         var forwarder = new CallForwarder(
                 clusterId,

@@ -5,14 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RetentionPolicy;
+import io.epochstore.client.SegmentWriter;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.RetentionPause;
 import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.protocol.v1.AdminServiceGrpc;
+import io.epochstore.protocol.v1.SetRetentionPausedRequest;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +84,48 @@ class RetentionPauseTest {
         new RetentionPauseRecords(cluster.getStore(), clusterId).writeIfNewer(new RetentionPause(true, 3));
 
         waitForSetting(cluster.getClient(), address, true);
+    }
+
+    @Test
+    void pauseSucceedsOnlyAfterPendingTruncationHasCommitted() throws StatusException {
+        EpochstoreClient client = cluster.getClient();
+        long segmentId = cluster.createSegment(0);
+        // The client never removes a writer with an explicit id, so the next log chunk holds the truncation.
+        try (SegmentWriter writer = client.openWriter(segmentId, new UUID(0, 1)).join()) {
+            writer.append(new byte[4]).join();
+        }
+        client.setRetention(segmentId, RetentionPolicy.ofMaxAge(Duration.ofMillis(1)))
+                .join();
+        client.getAdmin().compactContainer(0).join();
+        var held = new CompletableFuture<Void>();
+        var release = new CompletableFuture<Void>();
+        cluster.interceptCreates(key -> {
+            // A hedge of the last committed chunk may still arrive.
+            if (key.contains("/log/") && !cluster.getStore().exists(key)) {
+                held.complete(null);
+                release.join();
+            }
+        });
+        client.getAdmin().setRetentionPaused(false).join();
+        held.join();
+
+        ManagedChannel channel = Grpc.newChannelBuilder(
+                        cluster.getNode("node-0").getAddress(), InsecureChannelCredentials.create())
+                .build();
+        try {
+            var admin = AdminServiceGrpc.newBlockingV2Stub(channel);
+            SetRetentionPausedRequest.Builder request =
+                    SetRetentionPausedRequest.newBuilder().setPaused(true);
+            request.setExpectedVersion(
+                    admin.setRetentionPaused(request.build()).getError().getCurrentVersion());
+            assertThatThrownBy(() -> admin.setRetentionPaused(request.build()))
+                    .hasMessageContaining("have not confirmed it: [0]");
+        } finally {
+            release.complete(null);
+            channel.shutdownNow();
+        }
+        client.getAdmin().setRetentionPaused(true).join();
+        assertThat(client.getSegmentInfo(segmentId).join().startOffset()).isEqualTo(4);
     }
 
     @Test

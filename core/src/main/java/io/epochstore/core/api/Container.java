@@ -67,6 +67,12 @@ public interface Container extends SegmentStore {
     CompletableFuture<Void> setRetentionPaused(boolean paused);
 
     /**
+     * Waits for the truncations that retention has submitted, and then confirms ownership. If a pause was stored before the call,
+     * no truncation by retention commits afterwards, in this or any later epoch.
+     */
+    CompletableFuture<Void> awaitRetentionTruncations();
+
+    /**
      * Returns a view whose segment requests fail with {@code ACCESS_DENIED} outside {@code scope}. Views of one instance
      * with equal scopes are equal.
      */

@@ -28,6 +28,9 @@ final class VerifyingBucket implements ObjectStore {
     private volatile @Nullable ObjectStore verified;
     private volatile boolean retired;
 
+    /** Outlasts the verification, since the response that commits a log chunk must also date it. */
+    private volatile Supplier<OptionalLong> clock = OptionalLong::empty;
+
     /** {@code openAndVerify} blocks, and throws {@link ObjectStoreException} unless the bucket has the recorded identity. */
     VerifyingBucket(BooleanSupplier isListed, Supplier<ObjectStore> openAndVerify) {
         this.isListed = isListed;
@@ -88,10 +91,9 @@ final class VerifyingBucket implements ObjectStore {
         return isListed.getAsBoolean() ? requireBucket().list(prefix, cursor) : new ListPage(List.of(), null);
     }
 
-    /** Only the format buckets tell the time, so that all nodes use the same clocks. */
     @Override
     public OptionalLong estimateTimeMillis() {
-        return OptionalLong.empty();
+        return clock.get();
     }
 
     private ObjectStore requireBucket() {
@@ -99,6 +101,7 @@ final class VerifyingBucket implements ObjectStore {
         ObjectStore bucket = verified;
         if (bucket == null) {
             bucket = openAndVerify.get();
+            clock = bucket::estimateTimeMillis;
             verified = bucket;
         }
         return bucket;

@@ -14,6 +14,7 @@ import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceHost;
 import io.epochstore.core.maintenance.retention.ExpiryClock;
 import io.epochstore.core.maintenance.retention.RetentionEnforcer;
+import io.epochstore.core.maintenance.retention.TruncationGate;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.LiveChunk;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.function.BooleanSupplier;
 final class BackgroundWork {
     private final MaintenanceContext context;
     private final Compactor compactor;
+    private final TruncationGate truncationGate;
     private final RetentionEnforcer retention;
     private final Marker marker;
     private final Collector collector;
@@ -41,8 +43,9 @@ final class BackgroundWork {
                 node.compactionMemory(),
                 node.config().compaction());
         GcSettings settings = node.config().gc();
-        var clock = new ExpiryClock(context, settings.maxClockSkew());
-        this.retention = new RetentionEnforcer(context, settings, clock, retentionPaused);
+        var clock = new ExpiryClock(context, node.wallClockHistory(), settings.maxClockSkew());
+        this.truncationGate = new TruncationGate(context, retentionPaused);
+        this.retention = new RetentionEnforcer(context, settings, clock, truncationGate);
         this.collector = new Collector(context, settings, node.gcBudget());
         this.marker = new Marker(context, settings, node.gcBudget(), collector::updateBacklog);
         this.auditor = new Auditor(context, settings);
@@ -89,8 +92,8 @@ final class BackgroundWork {
         collector.collectAll();
     }
 
-    void awaitRetentionPass() {
-        retention.awaitCurrentPass();
+    void awaitRetentionTruncations() {
+        truncationGate.awaitBatch();
     }
 
     ContainerStatus.Backlog getBacklog(List<LiveChunk> log, long logBytes, JournalState journal) {

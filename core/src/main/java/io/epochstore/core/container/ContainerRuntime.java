@@ -16,6 +16,7 @@ import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.maintenance.compaction.CompactionMemory;
 import io.epochstore.core.maintenance.gc.BatchBudget;
+import io.epochstore.core.maintenance.retention.WallClockHistory;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.TakeoverBudget;
@@ -87,7 +88,8 @@ public final class ContainerRuntime implements ContainerFactory {
                 new TakeoverBudget(memory.takeoverBytes()),
                 schedulers,
                 new BatchBudget(config.gc()),
-                new CommitSchedule(config.commit().policy(), environment));
+                new CommitSchedule(config.commit().policy(), environment),
+                new WallClockHistory(environment.clock()));
     }
 
     @Override

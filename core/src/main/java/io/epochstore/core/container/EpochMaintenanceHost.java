@@ -2,6 +2,8 @@ package io.epochstore.core.container;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.maintenance.job.MaintenanceHost;
@@ -78,11 +80,17 @@ record EpochMaintenanceHost(
     /** A refused truncation is not an error: retention computes it again in its next pass. */
     @Override
     public CompletableFuture<Void> truncateForRetention(long segmentId, long offset, RetentionPolicy expectedPolicy) {
-        var answered = new CompletableFuture<Void>();
-        SegmentCommand command = SegmentCommand.forRetentionTruncate(segmentId, offset, expectedPolicy);
-        Futures.addListener(command.getFuture(), () -> answered.complete(null));
+        SegmentCommand command =
+                SegmentCommand.forRetentionTruncate(segmentId, offset, expectedPolicy, context.epoch());
         submitCommand.accept(command);
-        return answered;
+        return command.getFuture().handle((_, failure) -> {
+            if (failure != null
+                    && Futures.unwrap(failure) instanceof ContainerException error
+                    && error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+                throw error;
+            }
+            return null;
+        });
     }
 
     @Override

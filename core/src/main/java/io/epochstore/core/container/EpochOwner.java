@@ -18,6 +18,7 @@ import io.epochstore.core.read.tail.TailRegistry;
 import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OwnershipConfirmer;
+import io.epochstore.core.state.segment.CommitTimeBound;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.state.segment.MemoryAccount;
@@ -82,13 +83,19 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         appendMemory = node.appendMemory();
         journalRecordsPerEpoch = config.journalRecordsPerEpoch();
         commitSettings = config.commit();
-        state = new CommittedState(context, account, scope.openTables(recovered.journal()), recovered.liveLog());
-        confirmer = new OwnershipConfirmer(context);
-        readers = new SegmentReaders(context, state, node.reads(), load.readBytes());
         var commitClock = new CommitClock(
-                context.store().objects(),
+                context.store().buckets(),
                 context.environment().clock(),
                 config.gc().maxClockSkew());
+        state = new CommittedState(
+                context,
+                account,
+                scope.openTables(recovered.journal()),
+                recovered.liveLog(),
+                CommitTimeBound.readLatestTimeMillis(
+                        context.store().buckets(), context.environment().clock()));
+        confirmer = new OwnershipConfirmer(context);
+        readers = new SegmentReaders(context, state, node.reads(), load.readBytes());
         var nameVersions = new NameVersions(recovered.logStart(), recovered.getLogHeaders());
         log = new GroupCommit(
                 context, config.commit(), node.commitSchedule(), commitClock, state, account, confirmer, this);

@@ -5,6 +5,7 @@ import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.maintenance.compaction.CompactionMemory;
 import io.epochstore.core.maintenance.gc.BatchBudget;
+import io.epochstore.core.maintenance.retention.WallClockHistory;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.write.checkpoint.DirectChunkPolicy;
@@ -40,4 +41,5 @@ record NodeResources(
         TakeoverBudget takeoverBudget,
         StoreSchedulers schedulers,
         BatchBudget gcBudget,
-        CommitSchedule commitSchedule) {}
+        CommitSchedule commitSchedule,
+        WallClockHistory wallClockHistory) {}

@@ -201,7 +201,12 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     @Override
     public CompletableFuture<Void> setRetentionPaused(boolean paused) {
         lifecycle.setRetentionPaused(paused);
-        return submitMaintenance(BackgroundWork::awaitRetentionPass);
+        return awaitRetentionTruncations();
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitRetentionTruncations() {
+        return submitMaintenance(BackgroundWork::awaitRetentionTruncations);
     }
 
     private <T> CompletableFuture<T> submitCommand(Command<T> command) {

@@ -133,9 +133,8 @@ class SegmentOperationsTest {
             Writer writer = cluster.createSegment(container, "truck");
             List<Long> timesMillis = new ArrayList<>(List.of(Long.MIN_VALUE));
             for (int sequence = 1; sequence <= 4; sequence++) {
-                cluster.sleepMillis(2000);
+                cluster.sleepMillis(3001);
                 timesMillis.add(cluster.simulation.getTimeMillis() + skew.toMillis());
-                cluster.sleepMillis(2000);
                 cluster.append(container, writer.newAppend(sequence, "abc"));
                 if (sequence == 2) {
                     cluster.await(container.checkpointNow());

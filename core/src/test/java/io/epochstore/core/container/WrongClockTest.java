@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreFault;
 import java.time.Duration;
@@ -235,21 +236,72 @@ class WrongClockTest {
     }
 
     @Test
-    void lateTakeoverKeepsTheCommitTimesOfTheInheritedLog() {
+    void lateTakeoverKeepsTheTimesOfInheritedChunksWhoseCommitIsProven() {
         runScenario(cluster -> {
             Container first = cluster.openContainer("a");
             Writer writer = cluster.createSegment(first, "truck");
             cluster.append(first, writer.newAppend(1, "data"));
+            cluster.append(first, writer.newAppend(2, "last"));
             first.close();
             long closeMillis = cluster.simulation.getTimeMillis();
             cluster.sleepMillis(600_000);
 
             Container second = cluster.openContainer("b");
             cluster.await(second.checkpointNow());
-
-            assertThat(cluster.await(second.findOffset(writer.segmentId(), closeMillis)))
+            assertThat(cluster.await(second.findOffset(writer.segmentId(), closeMillis + 3000)))
                     .isEqualTo(4);
         });
+    }
+
+    @Test
+    void stepThatAllClocksShareExpiresNothingOnRunningNode() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = appendBeforeSharedStep(cluster, first);
+            cluster.sleepMillis(60_000);
+            Container second = cluster.openContainer("a");
+            cluster.sleepMillis(225_000);
+            assertThat(cluster.getStartOffset(second, writer)).isZero();
+            cluster.sleepMillis(30_000);
+            assertThat(cluster.getStartOffset(second, writer)).isEqualTo(4);
+        });
+    }
+
+    @Test
+    void stepThatAllClocksShareExpiresNothingOnNewNode() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = appendBeforeSharedStep(cluster, first);
+            first.close();
+            Container second = cluster.openContainer("b");
+            cluster.sleepMillis(60_000);
+            long startOffset = cluster.getStartOffset(second, writer);
+            KnownBug.expectFailure(
+                    "bug-shared-clock-error", () -> assertThat(startOffset).isZero());
+        });
+    }
+
+    @Test
+    void oneBucketWithCorrectClockPreventsEarlyExpiry() {
+        runScenario(cluster -> {
+            cluster.useBuckets(3, 0).keepClockCorrect(1);
+            Writer writer = appendBeforeSharedStep(cluster, cluster.openContainer("a"));
+            Container second = cluster.openContainer("b");
+            cluster.sleepMillis(60_000);
+            assertThat(cluster.getStartOffset(second, writer)).isZero();
+            assertThat(second.getStatus().backlog().gc().retentionPaused()).isTrue();
+        });
+    }
+
+    /** Appends 4 bytes with 5 minutes of retention, and 10 s later sets the nodes' and the store's clocks a day ahead. */
+    private static Writer appendBeforeSharedStep(TestCluster cluster, Container container) {
+        Writer writer = cluster.createSegment(container, new RetentionPolicy(300_000, 0));
+        cluster.append(container, writer.newAppend(1, "data"));
+        cluster.await(container.checkpointNow());
+        cluster.sleepMillis(10_000);
+        cluster.setNodeClockSkew(Duration.ofDays(1));
+        cluster.store.setClockSkew(Duration.ofDays(1));
+        return writer;
     }
 
     /** Suspends {@code machine} for a day, after its background work has ended, so that no response corrects its estimate. */

@@ -30,7 +30,7 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
                     require(!append.span().precedes(observed.span()), "%s lacks %s", observed, append);
                 }
             }
-            checkTruncation(segment, appends.values());
+            checkTruncation(segment, appends.values(), new MinCommitTimes(history, segment));
             List<DeleteRequested> deletes = segment.getEvents(DeleteRequested.class);
             for (Absent absent : segment.getEvents(Absent.class)) {
                 require(
@@ -63,7 +63,7 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
         }
     }
 
-    private void checkTruncation(History segment, Collection<Acknowledged> appends) {
+    private void checkTruncation(History segment, Collection<Acknowledged> appends, MinCommitTimes commitTimes) {
         List<TruncateRequested> truncations = segment.getEvents(TruncateRequested.class);
         List<RetentionRequested> policies = segment.getEvents(RetentionRequested.class);
         List<RetentionSet> responses = segment.getEvents(RetentionSet.class);
@@ -77,7 +77,7 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
                             policies.stream()
                                     .filter(request -> request.tick() < span.endTick())
                                     .mapToLong(request -> Math.min(
-                                            computeRetentionLimit(request.policy(), appends, observed),
+                                            computeRetentionLimit(request.policy(), appends, commitTimes, observed),
                                             findOffsetAtReplacement(request, responses))))
                     .reduce(0, Math::max);
             require(observed.info().startOffset() <= limit, "%s is truncated beyond offset %s", observed, limit);
@@ -96,11 +96,11 @@ final class AcknowledgedAppendsAreDurable implements Invariant {
 
     /** Returns the highest start offset that {@code policy} permits in {@code observed}. */
     private static long computeRetentionLimit(
-            RetentionPolicy policy, Collection<Acknowledged> appends, Observed observed) {
+            RetentionPolicy policy, Collection<Acknowledged> appends, MinCommitTimes commitTimes, Observed observed) {
         long length = observed.info().length();
         long cutoffMillis = observed.span().endMillis() - policy.maxAgeMillis();
         long firstUnexpiredOffset = appends.stream()
-                .filter(append -> append.payload().createMillis() > cutoffMillis)
+                .filter(append -> commitTimes.findTimeMillis(append) > cutoffMillis)
                 .mapToLong(Acknowledged::offset)
                 .findFirst()
                 .orElse(length);

@@ -34,7 +34,7 @@ final class History {
      * @param latestEpoch the highest epoch in the store when the request started
      * @param servingEpoch the epoch of the instance when it answered
      */
-    record Span(long startTick, long endTick, long endMillis, long latestEpoch, long servingEpoch) {
+    record Span(long startTick, long endTick, long startMillis, long endMillis, long latestEpoch, long servingEpoch) {
         boolean precedes(Span other) {
             return endTick < other.startTick;
         }
@@ -118,6 +118,9 @@ final class History {
             return request.segmentId();
         }
     }
+
+    /** The interval from an owner's confirmation of a pause until the operator resumed retention. */
+    record RetentionPaused(int containerId, long startTick, long endTick) implements Event {}
 
     record DeleteRequested(long segmentId, long tick) implements SegmentEvent {}
 

@@ -10,6 +10,7 @@ interface Invariant extends NamedInvariant<History> {
                 new AcknowledgedAppendsAreDurable(),
                 new ReadsAreContiguous(),
                 new TimeLookupsSkipNothing(),
+                new PausedRetentionRemovesNothing(),
                 new FencedEpochsHaveNoEffect(),
                 new ExactlyGarbageIsDeleted(),
                 new TakeoverIsBounded(),

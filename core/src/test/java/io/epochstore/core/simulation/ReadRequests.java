@@ -63,11 +63,14 @@ record ReadRequests(History history, RandomChoices choices) {
                 context.readSegmentInfo(segmentId).startOffset()));
     }
 
-    /** Looks up the times at which a sample of the acknowledged appends were created, which exposes an early commit time. */
+    /** Looks up the earliest times at which a sample of the appends can have committed, which exposes an early commit time. */
     void findAppendsByTime(RequestContext context, long segmentId) {
-        history.getEvents(Acknowledged.class).stream()
-                .filter(append -> append.segmentId() == segmentId)
-                .mapToLong(append -> append.payload().createMillis())
+        var segment = new History();
+        history.getEvents(History.SegmentEvent.class).stream()
+                .filter(event -> event.segmentId() == segmentId)
+                .forEach(segment::addEvent);
+        segment.getEvents(Acknowledged.class).stream()
+                .mapToLong(new MinCommitTimes(history, segment)::findTimeMillis)
                 .distinct()
                 .filter(_ -> choices.drawOneIn(4))
                 .forEach(timeMillis -> findOffset(context, segmentId, timeMillis));

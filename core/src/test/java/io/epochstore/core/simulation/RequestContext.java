@@ -37,6 +37,7 @@ final class RequestContext {
     private final History history;
     private final Instance instance;
     private long startTick;
+    private long startMillis;
     private long latestEpoch;
     private boolean damagedAtStart;
 
@@ -59,6 +60,7 @@ final class RequestContext {
     /** Calls the container and blocks for its response. */
     <T> T callContainer(Function<Container, CompletableFuture<T>> operation) {
         startTick = history.advanceTick();
+        startMillis = simulation.getTimeMillis();
         damagedAtStart = getContainer().getStatus().state() == ContainerStatus.State.DAMAGED;
         latestEpoch = cluster.getLatestEpoch(instance.containerId());
         try {
@@ -119,6 +121,7 @@ final class RequestContext {
         return new Span(
                 startTick,
                 history.advanceTick(),
+                startMillis,
                 simulation.getTimeMillis(),
                 latestEpoch,
                 getContainer().getStatus().epoch());

@@ -10,10 +10,12 @@ import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
@@ -22,6 +24,7 @@ import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
@@ -37,6 +40,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +76,7 @@ public final class SimulatedBuckets {
     private int maxBucketCount;
     private int plannedLogBucketCount;
     private int lostBucket = NO_BUCKET;
+    private int correctClockBucket = NO_BUCKET;
     private TemporaryFault temporaryFault = NO_FAULT;
 
     private record TemporaryFault(int bucket, StoreFault fault, long endMillis) {}
@@ -171,6 +178,17 @@ public final class SimulatedBuckets {
         lostBucket = NO_BUCKET;
     }
 
+    /** Exempts the time that {@code bucket} reports from the skew of the store's clock. */
+    public void keepClockCorrect(int bucket) {
+        correctClockBucket = bucket;
+    }
+
+    /** Returns the stored pause of retention, as the operator sees it. */
+    RetentionPauseRecords openPauseRecords() {
+        return new RetentionPauseRecords(
+                BucketRouter.of(openFormatBuckets(noObjects, operator), operator.scheduler()), cluster.clusterId());
+    }
+
     public void addChunkBucket() {
         addBuckets(Role.CHUNK, 1, List.of());
     }
@@ -229,33 +247,39 @@ public final class SimulatedBuckets {
 
     private List<BucketView> openFormatBuckets(ObjectStore objects, Environment environment) {
         return IntStream.range(0, cluster.bucketNames().size())
-                .mapToObj(index -> new BucketView(objects, index, environment.scheduler()))
+                .mapToObj(index -> new BucketView(objects, index, environment))
                 .toList();
     }
 
     private BucketConnector createConnector(ObjectStore objects, Environment environment) {
-        return uri -> new BucketView(objects, Integer.parseInt(uri), environment.scheduler());
+        return uri -> new BucketView(objects, Integer.parseInt(uri), environment);
     }
 
     /** One bucket. The simulated store applies the faults to the requests whose keys tell their bucket. */
     private final class BucketView extends ForwardingObjectStore {
         private final int index;
         private final Scheduler scheduler;
+        private final Clock clock;
 
-        BucketView(ObjectStore objects, int index, Scheduler scheduler) {
+        /** The value of {@link #readSuspendedNanos} at the start of the latest request that this bucket answered. */
+        private long confirmedSuspendedNanos;
+
+        BucketView(ObjectStore objects, int index, Environment environment) {
             super(objects);
             this.index = index;
-            this.scheduler = scheduler;
+            scheduler = environment.scheduler();
+            clock = environment.clock();
+            confirmedSuspendedNanos = readSuspendedNanos();
         }
 
         @Override
         public CreateResult create(String key, ByteBuf content) {
-            return selectStore(key).create(key, content);
+            return sendRequest(() -> selectStore(key).create(key, content));
         }
 
         @Override
         public Optional<ObjectContent> read(String key, ByteRange range) {
-            return selectStore(key).read(key, range);
+            return sendRequest(() -> selectStore(key).read(key, range));
         }
 
         @Override
@@ -274,8 +298,30 @@ public final class SimulatedBuckets {
             return Integer.toString(index);
         }
 
+        /** After a suspension, only a response of this bucket corrects its estimate. */
+        @Override
+        public OptionalLong estimateTimeMillis() {
+            long lagMillis = TimeUnit.NANOSECONDS.toMillis(readSuspendedNanos() - confirmedSuspendedNanos);
+            return lagMillis > 0 || index == correctClockBucket
+                    ? OptionalLong.of(simulation.getTimeMillis() - lagMillis)
+                    : super.estimateTimeMillis();
+        }
+
+        private long readSuspendedNanos() {
+            return simulation.getElapsedTime().toNanos() - clock.nanoTime();
+        }
+
+        private <T> T sendRequest(Supplier<T> request) {
+            long suspendedNanos = readSuspendedNanos();
+            T response = request.get();
+            confirmedSuspendedNanos = Math.max(confirmedSuspendedNanos, suspendedNanos);
+            return response;
+        }
+
         private ObjectStore selectStore(String key) {
-            if (!key.startsWith(ClusterRecord.KEY) && !key.startsWith("buckets/")) {
+            if (!key.startsWith(ClusterRecord.KEY)
+                    && !key.startsWith("buckets/")
+                    && !key.startsWith(RetentionPauseRecords.KEY_PREFIX)) {
                 return delegate;
             }
             applyFault();

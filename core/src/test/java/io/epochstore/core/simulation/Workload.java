@@ -27,6 +27,7 @@ final class Workload {
     private static final List<String> SEGMENT_NAMES = List.of("a", "b", "b/1", "b/2", "c");
     private static final int WRITER_COUNT = 5;
     private static final int OTHER_CLIENT_COUNT = 3;
+    private static final int RUNS_PER_PAUSE_CLIENT = 4;
     private static final int RUNS_PER_WIDE_BATCH = 5;
 
     private final RunContext run;
@@ -54,6 +55,9 @@ final class Workload {
         IntStream.range(0, WRITER_COUNT).forEach(_ -> clients.add(scheduler.forkAction("writer", this::runWriters)));
         IntStream.range(0, OTHER_CLIENT_COUNT)
                 .forEach(_ -> clients.add(scheduler.forkAction("client", this::runOtherRequests)));
+        if (choices.drawOneIn(RUNS_PER_PAUSE_CLIENT)) {
+            clients.add(scheduler.forkAction("pause", this::runPauses));
+        }
         if (choices.drawOneIn(RUNS_PER_WIDE_BATCH)) {
             clients.add(scheduler.forkAction("wide-batch", this::runWideBatches));
         }
@@ -97,6 +101,13 @@ final class Workload {
             for (int count = 0; count < 20 && !stopped; count++) {
                 sendSegmentRequest(choices.drawElement(segmentIds));
             }
+        }
+    }
+
+    private void runPauses() {
+        while (!stopped) {
+            new PauseClient(run, router).runPause();
+            scheduler.sleep(choices.drawDuration(500, 4000));
         }
     }
 

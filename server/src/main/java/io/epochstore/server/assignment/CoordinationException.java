@@ -4,7 +4,7 @@ package io.epochstore.server.assignment;
 public final class CoordinationException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    CoordinationException(String message) {
+    public CoordinationException(String message) {
         super(message);
     }
 

@@ -69,7 +69,7 @@ public final class RetentionPauseReplicator implements AutoCloseable {
     }
 
     /**
-     * Blocks until both copies have the setting. Each owner applies it when its watch fires.
+     * Blocks until both copies have the setting. No owner submits a truncation once a pause is stored.
      *
      * @throws CoordinationException if the outcome is unknown
      */
@@ -85,6 +85,10 @@ public final class RetentionPauseReplicator implements AutoCloseable {
                 assignment.setRetentionPaused(paused).setRetentionPausedUpdateCount(version);
             });
             replicateSetting();
+            if (readStoredSetting().paused() != paused) {
+                throw new CoordinationException(
+                        "a stored setting with a higher update count supersedes paused=" + paused);
+            }
         } catch (ObjectStoreException | CorruptObjectException | CancellationException failure) {
             throw new CoordinationException(
                     "the retention pause could not be stored: " + failure.getMessage(), failure);

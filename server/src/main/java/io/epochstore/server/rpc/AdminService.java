@@ -53,6 +53,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     private final RequestRouter router;
     private final ClusterOperations operations;
     private final RetentionPauseReplicator retentionPause;
+    private final RetentionBarrier retentionBarrier;
     private final IdentityGuard identity;
 
     public AdminService(
@@ -63,6 +64,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
             StoreMonitor store,
             RequestRouter router,
             RetentionPauseReplicator retentionPause,
+            RetentionBarrier retentionBarrier,
             IdentityGuard identity) {
         this.clusterId = clusterId;
         this.statusUrl = statusUrl;
@@ -71,6 +73,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         this.store = store;
         this.router = router;
         this.retentionPause = retentionPause;
+        this.retentionBarrier = retentionBarrier;
         this.identity = identity;
         this.operations = new ClusterOperations(context.coordinator());
     }
@@ -148,7 +151,13 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
     @Override
     public void setRetentionPaused(SetRetentionPausedRequest request, StreamObserver<AdminResponse> responses) {
-        forkAction(() -> retentionPause.setPaused(request.getPaused(), request.getExpectedVersion()), responses);
+        Runnable action = () -> {
+            retentionPause.setPaused(request.getPaused(), request.getExpectedVersion());
+            if (request.getPaused()) {
+                retentionBarrier.awaitAllContainers();
+            }
+        };
+        forkAction(action, responses);
     }
 
     @Override

@@ -3,6 +3,8 @@ package io.epochstore.server.rpc;
 import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
 import io.epochstore.protocol.v1.NodeReport;
+import io.epochstore.protocol.v1.peer.AwaitTruncationsRequest;
+import io.epochstore.protocol.v1.peer.AwaitTruncationsResponse;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.GetPositionRequest;
 import io.epochstore.protocol.v1.peer.HandOffRequest;
@@ -24,6 +26,7 @@ import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -79,6 +82,18 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport, J
                 peer,
                 CALL_TIMEOUT,
                 (stub, observer) -> stub.getNodeStatus(GetNodeStatusRequest.getDefaultInstance(), observer));
+    }
+
+    /** Returns those of {@code containerIds} that {@code owner} has confirmed. See {@link RetentionBarrier}. */
+    CompletableFuture<List<Integer>> awaitTruncations(Member owner, List<Integer> containerIds) {
+        AwaitTruncationsRequest request = AwaitTruncationsRequest.newBuilder()
+                .addAllContainerIds(containerIds)
+                .build();
+        CompletableFuture<AwaitTruncationsResponse> response = callPeer(
+                owner,
+                RetentionBarrier.OWNER_TIMEOUT.plus(CALL_TIMEOUT),
+                (stub, observer) -> stub.awaitTruncations(request, observer));
+        return response.thenApply(AwaitTruncationsResponse::getConfirmedContainerIdsList);
     }
 
     private <T> CompletableFuture<T> callPeer(

@@ -4,6 +4,8 @@ import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
 import io.epochstore.protocol.v1.NodeReport;
+import io.epochstore.protocol.v1.peer.AwaitTruncationsRequest;
+import io.epochstore.protocol.v1.peer.AwaitTruncationsResponse;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.GetPositionRequest;
 import io.epochstore.protocol.v1.peer.HandOffRequest;
@@ -37,6 +39,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     private final AdminService admin;
     private final Coordinator coordinator;
     private final IdentityGuard identity;
+    private final RetentionBarrier retentionBarrier;
     private final Scheduler scheduler;
     private final Set<ResponseStream<Heartbeat>> monitors = new CopyOnWriteArraySet<>();
 
@@ -48,11 +51,13 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
             AdminService admin,
             Coordinator coordinator,
             IdentityGuard identity,
+            RetentionBarrier retentionBarrier,
             Scheduler scheduler) {
         this.host = host;
         this.admin = admin;
         this.coordinator = coordinator;
         this.identity = identity;
+        this.retentionBarrier = retentionBarrier;
         this.scheduler = scheduler;
     }
 
@@ -99,6 +104,19 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
         Futures.addCallback(
                 identity.verifyJoin(request),
                 response -> completeCall(responses, response),
+                failure -> responses.onError(
+                        Status.UNAVAILABLE.withDescription(failure.getMessage()).asRuntimeException()));
+    }
+
+    @Override
+    public void awaitTruncations(AwaitTruncationsRequest request, StreamObserver<AwaitTruncationsResponse> responses) {
+        Futures.addCallback(
+                retentionBarrier.awaitLocalContainers(request.getContainerIdsList()),
+                ids -> completeCall(
+                        responses,
+                        AwaitTruncationsResponse.newBuilder()
+                                .addAllConfirmedContainerIds(ids)
+                                .build()),
                 failure -> responses.onError(
                         Status.UNAVAILABLE.withDescription(failure.getMessage()).asRuntimeException()));
     }

@@ -2,6 +2,10 @@ package io.epochstore.core.format.layout;
 
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.ObjectStore;
+import java.util.OptionalLong;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * What one process knows of its cluster's buckets: which exist, how well each responds, and where to place an object.
@@ -43,6 +47,15 @@ public interface BucketDirectory extends BucketLayout {
     default boolean hasBetterAlternative(int bucket) {
         return !isHealthy(bucket)
                 && getRecord().listActive(BucketRecord.Role.CHUNK).stream().anyMatch(this::isHealthy);
+    }
+
+    /** Returns the time of each bucket in use that {@code isIncluded} accepts and that has responded. */
+    default LongStream estimateTimesMillis(IntPredicate isIncluded) {
+        BucketRecord record = getRecord();
+        return IntStream.range(0, record.getBucketCount())
+                .filter(index -> !record.isRetired(index) && isIncluded.test(index))
+                .mapToObj(index -> getBucket(index).estimateTimeMillis())
+                .flatMapToLong(OptionalLong::stream);
     }
 
     @Override

@@ -38,7 +38,10 @@ public interface MaintenanceHost {
      */
     <T> CompletableFuture<T> submit(Urgency urgency, Function<Transaction, T> body);
 
-    /** Truncates through the log. Does nothing if the segment is deleted or no longer has {@code expectedPolicy}. */
+    /**
+     * Truncates through this epoch's log. Does nothing if the segment is deleted or no longer has {@code expectedPolicy}. Fails
+     * only if the outcome is unknown.
+     */
     CompletableFuture<Void> truncateForRetention(long segmentId, long offset, RetentionPolicy expectedPolicy);
 
     /** Blocks until everything committed before the call is in the tables. */

@@ -1,39 +1,42 @@
 package io.epochstore.core.maintenance.retention;
 
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
-import io.epochstore.core.state.segment.LiveChunk;
-import io.epochstore.objectstore.ObjectStore;
 import java.time.Duration;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides what is old enough to delete, from two independent clocks, so that one wrong clock deletes nothing. Thread-safe. */
+/** Decides what is old enough to delete, from independent clocks, of which one right one suffices. Thread-safe. */
 public final class ExpiryClock {
     private static final Logger LOGGER = LoggerFactory.getLogger(ExpiryClock.class);
 
-    /** How early a commit time outside all suspect intervals can be. */
-    private static final long COMMIT_TIME_ERROR_MILLIS =
-            LiveChunk.COMMIT_TIME_TOLERANCE_MILLIS + ObjectStore.TIME_RESOLUTION_MILLIS;
-
     private final MaintenanceContext context;
+    private final WallClockHistory history;
     private final Duration maxSkew;
     private final AtomicBoolean skewed = new AtomicBoolean();
 
-    public ExpiryClock(MaintenanceContext context, Duration maxSkew) {
+    public ExpiryClock(MaintenanceContext context, WallClockHistory history, Duration maxSkew) {
         this.context = context;
+        this.history = history;
         this.maxSkew = maxSkew;
     }
 
-    /** Returns a time from which no commit's age is overestimated, or empty while the clocks disagree. */
+    /** Returns the earliest of the node's clock and the reachable buckets' clocks, or empty while they disagree. */
     OptionalLong readSafeTimeMillis() {
-        OptionalLong storeMillis = context.store().objects().estimateTimeMillis();
-        if (storeMillis.isEmpty()) {
+        BucketDirectory buckets = context.store().buckets();
+        LongSummaryStatistics storeMillis =
+                buckets.estimateTimesMillis(buckets::isReachable).summaryStatistics();
+        if (storeMillis.getCount() == 0) {
             return OptionalLong.empty();
         }
+        long nodeNanos = context.environment().clock().nanoTime();
         long nodeMillis = context.environment().clock().currentTimeMillis();
-        long skewMillis = nodeMillis - storeMillis.getAsLong();
+        long aheadMillis = nodeMillis - storeMillis.getMin();
+        long behindMillis = storeMillis.getMax() - nodeMillis;
+        long skewMillis = aheadMillis >= behindMillis ? aheadMillis : -behindMillis;
         int containerId = context.store().containerId();
         if (Math.abs(skewMillis) > maxSkew.toMillis()) {
             if (!skewed.getAndSet(true)) {
@@ -48,7 +51,13 @@ public final class ExpiryClock {
         if (skewed.getAndSet(false)) {
             LOGGER.info("Container {}: age retention resumes: the clocks differ by {} ms", containerId, skewMillis);
         }
-        return OptionalLong.of(Math.min(nodeMillis, storeMillis.getAsLong()) - COMMIT_TIME_ERROR_MILLIS);
+        history.recordTime(nodeNanos, nodeMillis);
+        return OptionalLong.of(Math.min(nodeMillis, storeMillis.getMin()));
+    }
+
+    /** Returns the time before which a commit is older than {@code ageMillis} at the safe time {@code timeMillis}. */
+    long findCutoffMillis(long timeMillis, long ageMillis) {
+        return Math.min(timeMillis - ageMillis, history.findMinTimeMillis(ageMillis));
     }
 
     /** Returns whether the clocks disagreed at the latest reading. */

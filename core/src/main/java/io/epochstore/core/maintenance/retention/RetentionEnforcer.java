@@ -23,9 +23,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -46,7 +46,7 @@ public final class RetentionEnforcer {
     private final GcSettings settings;
     private final ExpiryClock clock;
     private final MaintenanceLoop loop;
-    private final BooleanSupplier paused;
+    private final TruncationGate gate;
 
     // Confined to the loop.
     private CompletableFuture<?> pendingReschedule = CompletableFuture.completedFuture(null);
@@ -58,12 +58,11 @@ public final class RetentionEnforcer {
     /** A lower bound on all other due times, so that only an epoch's first scan crosses the tombstones below it. */
     private long headTimeMillis = IMMEDIATELY + 1;
 
-    public RetentionEnforcer(
-            MaintenanceContext context, GcSettings settings, ExpiryClock clock, BooleanSupplier paused) {
+    public RetentionEnforcer(MaintenanceContext context, GcSettings settings, ExpiryClock clock, TruncationGate gate) {
         this.context = context;
         this.settings = settings;
         this.clock = clock;
-        this.paused = paused;
+        this.gate = gate;
         this.loop = new MaintenanceLoop("retention", context);
     }
 
@@ -71,19 +70,14 @@ public final class RetentionEnforcer {
         loop.start(this::runPass);
     }
 
-    /** Blocks until the truncations of the pass in progress, if any, are committed. */
-    public void awaitCurrentPass() {
-        loop.runExclusively(() -> {});
-    }
-
     public boolean isPaused() {
-        return paused.getAsBoolean() || clock.isSkewed();
+        return gate.isPaused() || clock.isSkewed();
     }
 
     private Duration runPass() {
         // At time 0 nothing has expired by age, and size limits still apply.
         long timeMillis = clock.readSafeTimeMillis().orElse(0);
-        if (paused.getAsBoolean()) {
+        if (gate.isPaused()) {
             return settings.interval();
         }
         // The entries that a pending transaction replaces are still visible, and must not be rescheduled twice.
@@ -173,7 +167,7 @@ public final class RetentionEnforcer {
         }
         SegmentRow segment = row.get();
         var limits = new RetentionLimits(rows, segment);
-        long offset = limits.findTruncationOffset(timeMillis);
+        long offset = limits.findTruncationOffset(clock, timeMillis);
         long pollMillis = MAX_POLLED_PASSES * settings.interval().toMillis();
         boolean nextAppendEnqueues = segment.isEmpty() || segment.exceedsSizeLimit();
         if (offset > segment.startOffset()
@@ -186,17 +180,19 @@ public final class RetentionEnforcer {
     }
 
     private void truncateSegments(List<Evaluation> evaluations) {
-        List<CompletableFuture<Void>> truncations = new ArrayList<>();
+        List<Supplier<CompletableFuture<Void>>> truncations = new ArrayList<>();
         for (Evaluation evaluation : evaluations) {
             long offset = evaluation.truncationOffset();
             evaluation
                     .segment()
                     .filter(segment -> offset > segment.startOffset())
-                    .map(segment ->
-                            context.host().truncateForRetention(segment.segmentId(), offset, segment.retention()))
-                    .ifPresent(truncations::add);
+                    .ifPresent(segment -> truncations.add(() ->
+                            context.host().truncateForRetention(segment.segmentId(), offset, segment.retention())));
         }
-        context.getScheduler().await(CompletableFuture.allOf(truncations.toArray(CompletableFuture<?>[]::new)));
+        if (!truncations.isEmpty()) {
+            gate.runBatch(() -> CompletableFuture.allOf(
+                    truncations.stream().map(Supplier::get).toArray(CompletableFuture<?>[]::new)));
+        }
     }
 
     private void rescheduleSegments(List<Evaluation> changes, boolean hasBacklog) {

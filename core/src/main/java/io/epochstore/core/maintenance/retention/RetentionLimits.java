@@ -5,6 +5,7 @@ import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.RetentionRow;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.TimeIndex;
+import io.epochstore.core.state.segment.CommitTimeBound;
 
 /**
  * Evaluates the retention policy of {@code segment} against one version of the tables. Its methods block.
@@ -14,10 +15,10 @@ import io.epochstore.core.format.metadata.TimeIndex;
  */
 public record RetentionLimits(MetadataView rows, SegmentRow segment) {
     /** Returns the offset below which the policy retains nothing at {@code timeMillis}; at least the start offset. */
-    long findTruncationOffset(long timeMillis) {
+    long findTruncationOffset(ExpiryClock clock, long timeMillis) {
         return segment.isEmpty()
                 ? segment.startOffset()
-                : Math.max(findSizeLimitOffset(), findAgeLimitOffset(timeMillis));
+                : Math.max(findSizeLimitOffset(), findAgeLimitOffset(clock, timeMillis));
     }
 
     /** Returns a lower bound on the time of the next truncation. It holds until {@link SegmentRow#affectsRetention}. */
@@ -47,12 +48,13 @@ public record RetentionLimits(MetadataView rows, SegmentRow segment) {
         return Math.max(segment.startOffset(), boundaryOffset);
     }
 
-    private long findAgeLimitOffset(long timeMillis) {
+    private long findAgeLimitOffset(ExpiryClock clock, long timeMillis) {
         long maxAgeMillis = segment.retention().maxAgeMillis();
         if (maxAgeMillis == 0 || timeMillis <= maxAgeMillis) {
             return 0;
         }
-        long cutoffMillis = rows.findMinCommitTimeMillis(timeMillis - maxAgeMillis);
+        long cutoffMillis =
+                CommitTimeBound.findMinRecordedTimeMillis(rows, clock.findCutoffMillis(timeMillis, maxAgeMillis));
         return segment.lastCommitTimeMillis() < cutoffMillis
                 ? segment.length()
                 : rows.findOffsetByTime(segment.segmentId(), segment.startOffset(), cutoffMillis)

@@ -15,6 +15,7 @@ import io.epochstore.core.read.range.SegmentReader;
 import io.epochstore.core.read.range.SegmentReaders;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OwnershipConfirmer;
+import io.epochstore.core.state.segment.CommitTimeBound;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
@@ -111,7 +112,7 @@ public final class SegmentQueries {
         return readLinearizably(snapshot -> {
             SegmentState segment = snapshot.requireSegment(segmentId, scope);
             long startOffset = segment.getStartOffset();
-            long minCommitMillis = snapshot.tables().findMinCommitTimeMillis(timeMillis);
+            long minCommitMillis = CommitTimeBound.findMinRecordedTimeMillis(snapshot.tables(), timeMillis);
             return snapshot.tables()
                     .findOffsetByTime(segmentId, startOffset, minCommitMillis)
                     .orElseGet(() -> snapshot.findSections(segmentId).stream()

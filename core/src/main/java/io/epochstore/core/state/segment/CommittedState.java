@@ -23,11 +23,14 @@ public final class CommittedState implements AutoCloseable {
     private long headerHeapBytes;
 
     public CommittedState(
-            EpochContext context, MemoryAccount account, MetadataView tables, List<StoredLogHeader> inheritedLog) {
+            EpochContext context,
+            MemoryAccount account,
+            MetadataView tables,
+            List<StoredLogHeader> inheritedLog,
+            long takeoverMillis) {
         this.context = context;
         this.account = account;
-        this.snapshot =
-                new Snapshot(tables, inheritedLog.stream().map(LiveChunk::new).toList());
+        this.snapshot = new Snapshot(tables, CommitTimeBound.dateInheritedLog(inheritedLog, takeoverMillis));
         logBytes = LiveChunk.sumSizeBytes(snapshot.log());
         headerHeapBytes = sumHeaderHeapBytes(snapshot.log());
     }

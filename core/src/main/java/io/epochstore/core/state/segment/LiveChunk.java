@@ -11,29 +11,27 @@ import org.jspecify.annotations.Nullable;
 
 /** A committed log chunk that no published checkpoint covers. An inherited or uploaded chunk has no bytes in memory. Thread-safe. */
 public final class LiveChunk {
-    /** How far a commit time may precede the store's time at the commit before it counts as early. */
-    public static final long COMMIT_TIME_TOLERANCE_MILLIS = 2000;
-
     private final LogHeader header;
-    private final long storeTimeMillis;
+    private final long committedByMillis;
     // Guarded by this.
     private long chargedBytes;
     private @Nullable LogChunk content;
 
-    /** Creates an inherited chunk. */
+    /** Creates a stored chunk for a tool that does not use its effective commit time. */
     public LiveChunk(StoredLogHeader stored) {
-        this.header = stored.header();
-        this.storeTimeMillis = stored.creationTimeMillis();
+        this(stored, stored.creationTimeMillis());
     }
 
-    /**
-     * Takes ownership of {@code content}.
-     *
-     * @param storeTimeMillis the store's time, estimated after the response that confirmed the chunk
-     */
-    public LiveChunk(LogChunk content, long chargedBytes, long storeTimeMillis) {
+    /** Creates an inherited chunk that had committed by {@code committedByMillis}. */
+    public LiveChunk(StoredLogHeader stored, long committedByMillis) {
+        this.header = stored.header();
+        this.committedByMillis = committedByMillis;
+    }
+
+    /** Takes ownership of {@code content}, which had committed by {@code committedByMillis}. */
+    public LiveChunk(LogChunk content, long chargedBytes, long committedByMillis) {
         this.header = content.header();
-        this.storeTimeMillis = storeTimeMillis;
+        this.committedByMillis = committedByMillis;
         this.chargedBytes = chargedBytes;
         this.content = content;
     }
@@ -52,20 +50,17 @@ public final class LiveChunk {
     }
 
     public StoredLogHeader toStoredHeader() {
-        return new StoredLogHeader(header, storeTimeMillis);
+        return new StoredLogHeader(header, committedByMillis);
     }
 
     public LogHeader getHeader() {
         return header;
     }
 
-    /**
-     * Returns the header's commit time, unless the store's clock shows it to be early: the writer's clocks stood still
-     * while its machine was suspended, or its PUT was delayed. It then returns an upper bound on the chunk's creation time.
-     */
+    /** Returns the header's commit time, or the end of the suspect interval that it needs. See {@link CommitTimeBound}. */
     public long getEffectiveCommitTimeMillis() {
-        return storeTimeMillis - header.commitTimeMillis() > COMMIT_TIME_TOLERANCE_MILLIS
-                ? storeTimeMillis + ObjectStore.TIME_RESOLUTION_MILLIS
+        return committedByMillis - header.commitTimeMillis() > CommitTimeBound.MAX_DELAY_MILLIS
+                ? committedByMillis + ObjectStore.TIME_RESOLUTION_MILLIS
                 : header.commitTimeMillis();
     }
 

@@ -7,7 +7,10 @@ import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.state.segment.CommitTimeBound;
+import io.epochstore.core.state.segment.LiveChunk;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +24,7 @@ final class LogReplay {
     private final WriterDrafts writers;
     private final MetadataBatch output;
     private final List<LogKey> uncommittedKeys = new ArrayList<>();
+    private final List<StoredLogHeader> replayedHeaders = new ArrayList<>();
     private long nextSerial;
     private long lastCommitTimeMillis;
 
@@ -51,6 +55,19 @@ final class LogReplay {
                 }
             }
         }
+        addSuspectIntervals();
+    }
+
+    /** The log is sealed, so the current time bounds every commit that no later chunk proves. */
+    private void addSuspectIntervals() {
+        long sealedByMillis = CommitTimeBound.readLatestTimeMillis(
+                context.getStore().buckets(), context.getEnvironment().clock());
+        for (LiveChunk chunk : CommitTimeBound.dateInheritedLog(replayedHeaders, sealedByMillis)) {
+            long commitTimeMillis = chunk.getHeader().commitTimeMillis();
+            if (chunk.getEffectiveCommitTimeMillis() > commitTimeMillis) {
+                output.addSuspectInterval(commitTimeMillis, chunk.getEffectiveCommitTimeMillis());
+            }
+        }
     }
 
     /** Returns the chunks that depend on a slot that no checkpoint covers and that was never written. */
@@ -75,9 +92,7 @@ final class LogReplay {
     private void replayChunk(LogSalvage.Intact chunk) {
         long commitTimeMillis = chunk.header().commitTimeMillis();
         lastCommitTimeMillis = Math.max(lastCommitTimeMillis, commitTimeMillis);
-        if (chunk.effectiveTimeMillis() > commitTimeMillis) {
-            output.addSuspectInterval(commitTimeMillis, chunk.effectiveTimeMillis());
-        }
+        replayedHeaders.add(new StoredLogHeader(chunk.header(), chunk.creationTimeMillis()));
         chunk.header()
                 .segments()
                 .forEach(section -> segments.requireSegment(section.segmentId()).replaySection(section));

@@ -15,7 +15,6 @@ import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.recovery.EpochRecord;
-import io.epochstore.core.state.segment.LiveChunk;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,7 +32,7 @@ final class LogSalvage {
     sealed interface Entry {}
 
     /** A slot whose header is intact. */
-    record Intact(LogHeader header, long effectiveTimeMillis) implements Entry {}
+    record Intact(LogHeader header, long creationTimeMillis) implements Entry {}
 
     /** A slot whose operations are lost. */
     record Lost(SystemChunkKey key) implements Entry {}
@@ -181,7 +180,7 @@ final class LogSalvage {
         if (stored.isPresent()) {
             return new Intact(
                     selectIntactCopy(stored.get().header(), log.listCopies(offset)),
-                    new LiveChunk(stored.get()).getEffectiveCommitTimeMillis());
+                    stored.get().creationTimeMillis());
         }
         return exact || log.isWritten(offset)
                 ? new Lost(log.getKey(offset))

@@ -13,11 +13,20 @@ import java.util.function.Function;
 
 /** Changes one existing segment. A seal or truncation that is already in effect succeeds without a log operation. */
 public final class SegmentCommand extends Command<SegmentInfo> {
+    private static final long ANY_EPOCH = 0;
+
     private final long segmentId;
+    private final long requiredEpoch;
     private final Function<SegmentState, Optional<LogOperation>> planOperation;
 
     private SegmentCommand(long segmentId, Function<SegmentState, Optional<LogOperation>> planOperation) {
+        this(segmentId, ANY_EPOCH, planOperation);
+    }
+
+    private SegmentCommand(
+            long segmentId, long requiredEpoch, Function<SegmentState, Optional<LogOperation>> planOperation) {
         this.segmentId = segmentId;
+        this.requiredEpoch = requiredEpoch;
         this.planOperation = planOperation;
     }
 
@@ -32,10 +41,15 @@ public final class SegmentCommand extends Command<SegmentInfo> {
         return new SegmentCommand(segmentId, segment -> planTruncate(segment, offset));
     }
 
-    /** Truncates only if the segment still has the policy from which {@code offset} was computed. */
-    public static SegmentCommand forRetentionTruncate(long segmentId, long offset, RetentionPolicy expectedPolicy) {
+    /**
+     * Truncates only if the segment still has the policy from which {@code offset} was computed, and only in {@code epoch}: a
+     * pause of retention does not wait for a command that a renewal has carried into the next epoch.
+     */
+    public static SegmentCommand forRetentionTruncate(
+            long segmentId, long offset, RetentionPolicy expectedPolicy, long epoch) {
         return new SegmentCommand(
                 segmentId,
+                epoch,
                 segment -> segment.getRetention().equals(expectedPolicy)
                         ? planTruncate(segment, offset)
                         : Optional.empty());
@@ -92,7 +106,9 @@ public final class SegmentCommand extends Command<SegmentInfo> {
         SegmentState segment = machine.requireSegment(segmentId);
         segment.checkAccess(getScope());
         SegmentInfo previous = segment.toInfo();
-        planOperation.apply(segment).ifPresent(operation -> machine.changeSegment(segment, operation, serial));
+        if (requiredEpoch == ANY_EPOCH || requiredEpoch == machine.getEpoch()) {
+            planOperation.apply(segment).ifPresent(operation -> machine.changeSegment(segment, operation, serial));
+        }
         return segment.isDeleted() ? previous : segment.toInfo();
     }
 }

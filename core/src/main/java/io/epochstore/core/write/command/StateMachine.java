@@ -98,6 +98,10 @@ final class StateMachine {
         return segmentId;
     }
 
+    long getEpoch() {
+        return log.getOpenSlot().epoch();
+    }
+
     void changeSegment(SegmentState segment, LogOperation operation, long commandSerial) {
         segment.apply(operation);
         rows.segments.put(segment.getId(), segment, commandSerial);

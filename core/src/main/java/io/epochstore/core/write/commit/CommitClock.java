@@ -1,10 +1,13 @@
 package io.epochstore.core.write.commit;
 
-import io.epochstore.core.state.segment.LiveChunk;
-import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.state.segment.CommitTimeBound;
 import io.epochstore.runtime.Clock;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Queue;
 
 /**
  * Assigns commit times, which never decrease. Confined to the epoch's executor.
@@ -13,8 +16,8 @@ import java.util.OptionalLong;
  * is over {@code maxSkew} ahead of the other is not followed, since an error of years would stop age retention for years.
  * The other may be the wrong one, however, so times are then assigned only within a durable, open suspect interval.
  *
- * <p>After a suspension of the machine, the node's clock and its estimate of the store's can both be behind. {@link
- * LiveChunk#getEffectiveCommitTimeMillis} detects that.
+ * <p>A commit can be delayed, and after a suspension of the machine both clocks can be behind until the next response. {@link
+ * CommitTimeBound} covers both cases.
  */
 public final class CommitClock {
     private enum IntervalState {
@@ -23,14 +26,17 @@ public final class CommitClock {
         OPEN
     }
 
-    private final ObjectStore store;
+    private final BucketDirectory buckets;
     private final Clock clock;
     private final long maxSkewMillis;
+    /** The assigned times of the uncommitted chunks, oldest first. */
+    private final Queue<Long> uncommittedTimesMillis = new ArrayDeque<>();
+
     private IntervalState intervalState = IntervalState.CLOSED;
     private long lastTimeMillis;
 
-    public CommitClock(ObjectStore store, Clock clock, Duration maxSkew) {
-        this.store = store;
+    public CommitClock(BucketDirectory buckets, Clock clock, Duration maxSkew) {
+        this.buckets = buckets;
         this.clock = clock;
         this.maxSkewMillis = maxSkew.toMillis();
     }
@@ -51,21 +57,29 @@ public final class CommitClock {
         } else {
             return OptionalLong.empty();
         }
+        uncommittedTimesMillis.add(lastTimeMillis);
         return OptionalLong.of(lastTimeMillis);
     }
 
-    long readStoreTimeMillis() {
-        return store.estimateTimeMillis().orElseGet(clock::currentTimeMillis);
+    /** Takes note that the oldest uncommitted chunk has just committed, and returns the time. */
+    long recordCommit() {
+        uncommittedTimesMillis.remove();
+        return CommitTimeBound.readLatestTimeMillis(buckets, clock);
     }
 
-    /** Returns the start of a new suspect interval, which is above all assigned times, or empty if one has begun. */
+    /** After a suspension, only a bucket that has responded again has a current estimate, which is the latest. */
+    private long readStoreTimeMillis() {
+        return buckets.estimateTimesMillis(_ -> true).max().orElseGet(clock::currentTimeMillis);
+    }
+
+    /** Returns the start of a new suspect interval, which covers all chunks that have yet to commit, or empty if one has begun. */
     public OptionalLong tryBeginSuspectInterval() {
         if (intervalState != IntervalState.CLOSED) {
             return OptionalLong.empty();
         }
         intervalState = IntervalState.OPENING;
         advanceTo(Math.max(lastTimeMillis + 1, Math.min(clock.currentTimeMillis(), readStoreTimeMillis())));
-        return OptionalLong.of(lastTimeMillis);
+        return OptionalLong.of(Objects.requireNonNullElse(uncommittedTimesMillis.peek(), lastTimeMillis));
     }
 
     /** Takes note that the interval of {@link #tryBeginSuspectInterval} is durable. */

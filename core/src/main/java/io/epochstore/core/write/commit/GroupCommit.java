@@ -252,7 +252,7 @@ public final class GroupCommit implements EpochLog.Source {
         long latencyNanos = context.environment().clock().nanoTime() - group.writeNanos;
         schedule.recordLatency(latencyNanos);
         long requestBytes = (long) content.header().getAppendCount() * Charges.UNCOMMITTED_APPEND_BYTES;
-        var chunk = new LiveChunk(content, group.chargedBytes - requestBytes, commitClock.readStoreTimeMillis());
+        var chunk = new LiveChunk(content, group.chargedBytes - requestBytes, commitClock.recordCommit());
         committedOffset = writer.getCommittedOffset();
         commitPending = hasOpenChunk() || !inFlight.isEmpty();
         state.appendChunk(chunk);

@@ -20,9 +20,6 @@ import java.util.NavigableMap;
  */
 public final class SegmentTrace {
 
-    /** Commit times come from the store's {@code Date} header, which has a resolution of one second. */
-    private static final long COMMIT_TIME_ERROR_MICROS = 2_000_000;
-
     private final TracedSegment segment;
     private final PreloadedBytes preloadedBytes;
     private final Violations violations;
@@ -190,7 +187,7 @@ public final class SegmentTrace {
 
     /** Returns whether {@link #checkTimeLookup} would accept {@code offset} with the start offset that is proven now. */
     public synchronized boolean isTimeLookupValid(long timeMicros, long offset) {
-        return computeSkippedMicros(timeMicros, offset) <= COMMIT_TIME_ERROR_MICROS;
+        return computeSkippedMicros(timeMicros, offset) <= 0;
     }
 
     /** Checks that the result of a lookup of {@code timeMicros} skips no retained byte written since then. */

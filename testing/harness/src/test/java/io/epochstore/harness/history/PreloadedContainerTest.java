@@ -104,7 +104,8 @@ class PreloadedContainerTest {
             }
             long timeMillis = random.nextLong(
                     history.getPlan().startTimeMillis(), history.getPlan().endTimeMillis());
-            assertThat(container.findOffset(segment.id(), timeMillis).join()).isEqualTo(segment.findOffset(timeMillis));
+            assertThat(container.findOffset(segment.id(), timeMillis).join())
+                    .isEqualTo(segment.findOffset(timeMillis - 3000));
         }
     }
 

@@ -169,7 +169,7 @@ class SegmentTraceTest {
         trace.checkTimeLookup(SECOND, 100);
         assertThat(fixture.findViolations()).isEmpty();
 
-        trace.checkTimeLookup(-2 * SECOND, 100);
+        trace.checkTimeLookup(-1, 100);
         assertThat(fixture.findViolations()).containsExactly(ViolationKind.WRONG_TIME_OFFSET);
     }
 

@@ -7,9 +7,6 @@ import java.util.function.Consumer;
 
 /** The offset found for a time skips no append that was sent after that time. Truncated segments are not checked. */
 final class TimeLookupsSkipNothing implements SegmentGuarantee {
-    /** The store's clock has a resolution of one second, and a node only estimates it. */
-    private static final long CLOCK_TOLERANCE_MICROS = 2_000_000;
-
     @Override
     public void checkSegment(SegmentHistory segment, Consumer<String> violations) {
         if (segment.calls.stream()
@@ -21,7 +18,7 @@ final class TimeLookupsSkipNothing implements SegmentGuarantee {
             if (call.request() instanceof Request.FindOffset(long timeMicros)
                     && call.result() instanceof Result.Offset(long offset)) {
                 segment.findAppendBelow(offset)
-                        .filter(append -> append.firstAttempt().startMicros() > timeMicros + CLOCK_TOLERANCE_MICROS)
+                        .filter(append -> append.firstAttempt().startMicros() > timeMicros)
                         .ifPresent(append -> violations.accept("%s skips %s".formatted(call, append)));
             }
         }

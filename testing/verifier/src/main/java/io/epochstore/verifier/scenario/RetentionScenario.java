@@ -115,10 +115,9 @@ public final class RetentionScenario {
 
     private void loseZooKeeperDataWhilePaused() throws InterruptedException, ExecutionException {
         client.getAdmin().setRetentionPaused(true).get();
-        awaitStep("retention to pause on request", this::isRetentionPaused);
-        // A run of the retention job that has already started may finish.
-        Thread.sleep(OBSERVATION.dividedBy(2));
         long startMicros = history.getTimeMicros();
+        awaitStep("retention to pause on request", this::isRetentionPaused);
+        Thread.sleep(OBSERVATION.dividedBy(2));
         Thread.sleep(OBSERVATION);
         cluster.restartWithEmptyZooKeeper();
         Thread.sleep(OBSERVATION.multipliedBy(2));

@@ -1,0 +1,51 @@
+package io.epochstore.core.maintenance.retention;
+
+import io.epochstore.runtime.Clock;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Remembers the forward steps of a node's wall clock, so that age does not advance faster than the monotonic clock. That is
+ * the only evidence of a step that the node and the store share. A suspension looks the same, and delays expiry. Thread-safe.
+ */
+public final class WallClockHistory {
+    /** Smaller steps are not recorded until they add up to this, which delays expiry by at most as much. */
+    private static final long MIN_STEP_MILLIS = 100;
+
+    private final Clock clock;
+
+    /** The lowest offset of the wall clock since each monotonic time up to the key. Offsets increase with the keys. */
+    private final NavigableMap<Long, Long> offsetsByEndMillis = new TreeMap<>();
+
+    public WallClockHistory(Clock clock) {
+        this.clock = clock;
+    }
+
+    /** Records a wall-clock time with which the store agrees. It was read after the monotonic time {@code timeNanos}. */
+    synchronized void recordTime(long timeNanos, long wallMillis) {
+        long offsetMillis = wallMillis - TimeUnit.NANOSECONDS.toMillis(timeNanos);
+        offsetsByEndMillis.values().removeIf(earlierMillis -> earlierMillis > offsetMillis);
+        Map.Entry<Long, Long> last = offsetsByEndMillis.pollLastEntry();
+        if (last != null && offsetMillis - last.getValue() < MIN_STEP_MILLIS) {
+            offsetsByEndMillis.put(Long.MAX_VALUE, last.getValue());
+            return;
+        }
+        if (last != null) {
+            offsetsByEndMillis.putIfAbsent(Math.min(last.getKey(), readMonotonicMillis()), last.getValue());
+        }
+        offsetsByEndMillis.put(Long.MAX_VALUE, offsetMillis);
+    }
+
+    /** Returns a lower bound on the wall-clock times of the last {@code ageMillis}, or 0 before the first record. */
+    synchronized long findMinTimeMillis(long ageMillis) {
+        long startMillis = readMonotonicMillis() - ageMillis;
+        Map.Entry<Long, Long> offset = offsetsByEndMillis.ceilingEntry(startMillis);
+        return offset == null ? 0 : startMillis + offset.getValue();
+    }
+
+    private long readMonotonicMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(clock.nanoTime());
+    }
+}
