@@ -102,9 +102,10 @@ final class FormatCommand implements Runnable {
 
     private void addLogBuckets(BucketEditor editor, List<StoreUri> uris, Environment environment) {
         if (ifAbsent && editor.readRecord().number() > 0) {
+            editor.completeLastChange();
             return;
         }
-        safety.verifyNewBuckets(uris, environment);
+        safety.verifyNewBuckets(editor, uris, environment);
         editor.changeBuckets(
                 BucketRecord.Role.LOG, uris.stream().map(StoreUri::toString).toList(), List.of());
     }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.net.HostAndPort;
 import io.epochstore.cli.client.DrainCommand;
 import io.epochstore.cli.config.BucketOptions;
+import io.epochstore.cli.config.BucketSafetyMonitor;
 import io.epochstore.cli.config.ContainerOptions;
 import io.epochstore.cli.config.ListenerOptions;
 import io.epochstore.cli.config.NodeSecurityOptions;
@@ -144,11 +145,22 @@ final class NodeCommand implements Callable<Integer> {
         try (var eventLoops = new EventLoopPool("event-loop", eventLoopCount);
                 S3Stores stores = S3Stores.open(storeUris, environment, eventLoops, allocator, nodeId)) {
             ClusterRecord cluster = buckets.verifyBuckets(stores, environment);
+            BucketSafetyMonitor safety = buckets.createMonitor(stores, cluster, environment);
+            safety.verifyAddedSettings();
             pretouched.join();
             Node node = Node.start(config, cluster, stores.getBuckets(), stores::openBucket, eventLoops, allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
-            Thread.startVirtualThread(() -> warnUntilAdmitted(node));
+            CompletableFuture<Void> monitoring = environment.scheduler().forkAction("bucket-safety", () -> {
+                warnUntilAdmitted(node);
+                safety.monitorBuckets();
+            });
+            environment.scheduler().awaitCompletion(CompletableFuture.anyOf(node.getFailure(), monitoring));
+            if (!node.getFailure().isDone()) {
+                // A graceful stop records the positions that a move to a safe store needs.
+                node.drainAndClose();
+                environment.scheduler().await(monitoring);
+            }
             RuntimeException failure = node.getFailure().join();
             node.close();
             throw failure;

@@ -1,6 +1,7 @@
 package io.epochstore.server;
 
 import io.epochstore.core.bucket.BucketConnector;
+import io.epochstore.core.bucket.StoreOutages;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.Member;
@@ -30,6 +31,7 @@ public final class Node implements AutoCloseable {
     private final ScheduledThreadPoolExecutor agentThread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("cluster-agent").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
     private final EventLoopPool eventLoops;
+    private final Environment environment;
     private final RpcServer server;
     private final HttpListener httpListener;
     private final MonitoringEndpoints monitoring;
@@ -53,7 +55,7 @@ public final class Node implements AutoCloseable {
         this.eventLoops = eventLoops;
         this.server = new RpcServer(
                 config.bindAddress(), config.security(), config.limits(), clusterId, eventLoops, allocator);
-        Environment environment = SystemEnvironment.createWithCarrierPool(eventLoops);
+        this.environment = SystemEnvironment.createWithCarrierPool(eventLoops);
         this.warmUp = WarmUp.startWarmUp(environment, buckets, allocator);
         this.self = config.createMember(server.resolvePort(), environment.random());
 
@@ -77,7 +79,7 @@ public final class Node implements AutoCloseable {
     }
 
     /**
-     * Starts a node, which joins its cluster in the background.
+     * Starts a node, which joins its cluster in the background. Blocks while the store has a temporary fault.
      *
      * @param buckets the format buckets in order; each makes a single attempt for a call, and outlives the node
      * @param eventLoops closed with the node; {@code buckets} should share them, so that a commit stays on one thread
@@ -94,8 +96,10 @@ public final class Node implements AutoCloseable {
             node.server.startServices(node.assembly.getServices(), node.assembly.getFrameMethods());
             node.monitoring.startServing(node.httpListener);
             LOG.info("The status page is at {}", node.getStatusUrl());
-            node.assembly.joinCluster(node.warmUp);
-            return node;
+            return StoreOutages.awaitResult(node.environment, () -> {
+                node.assembly.joinCluster(node.warmUp);
+                return node;
+            });
         } catch (RuntimeException failure) {
             node.close();
             throw failure;

@@ -16,6 +16,7 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.protocol.v1.NodeDescription;
 import io.epochstore.protocol.v1.Route;
+import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.server.identity.IdentityConflictException;
 import io.epochstore.server.identity.WrongStoreException;
 import io.netty.buffer.Unpooled;
@@ -29,6 +30,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryForever;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +102,16 @@ class StoreIdentityTest {
         cluster.getNode("node-0").drainAndClose();
         startNode("node-0", copyBucket(), "copy");
 
+        assertThat(readText("node-0")).isEqualTo("A");
+    }
+
+    @Test
+    void completeCopyServesAfterAStopThatCouldNotSealItsEpochs() {
+        cluster.failCreates("node-0");
+        cluster.getNode("node-0").drainAndClose();
+        startNode("node-0", copyBucket(), "copy");
+
+        assertThat(cluster.getNode("node-0").awaitAdmission(TIMEOUT)).isTrue();
         assertThat(readText("node-0")).isEqualTo("A");
     }
 
@@ -235,6 +249,47 @@ class StoreIdentityTest {
                     () -> assertThat(serves ? readText("other") : "refused").isIn("AB", "refused"));
             cluster.getNode("other").close();
         }
+    }
+
+    @Test
+    void restoredLogBucketWaitsForAcceptanceAfterCrash() {
+        cluster.addLogBucket();
+        cluster.getNode("node-0").close();
+        var restored = new InMemoryObjectStore(() -> 1);
+        cluster.getLogBucket()
+                .getObjects()
+                .forEach((key, content) -> restored.create(key, Unpooled.wrappedBuffer(content)));
+        cluster.getLogBucket().loadSnapshot(restored);
+        cluster.startNode("node-0");
+        awaitConflict("node-0", "did not stop gracefully");
+
+        callNode("node-0", client -> client.getAdmin().acceptRestore());
+
+        assertThat(readText("node-0")).isEqualTo("A");
+    }
+
+    @Test
+    void storeWithoutAnEpochOfAnAssignmentOfFormat1WaitsForAcceptance() throws Exception {
+        String path = "/epochstore/" + cluster.getTopology().getClusterId();
+        cluster.getNode("node-0").drainAndClose();
+        try (CuratorFramework curator =
+                CuratorFrameworkFactory.newClient(cluster.getZooKeeper().getConnectString(), new RetryForever(100))) {
+            curator.start();
+            Assignment assignment =
+                    Assignment.parseFrom(curator.getData().decompressed().forPath(path + "/assignment"));
+            curator.setData()
+                    .compressed()
+                    .forPath(
+                            path + "/assignment",
+                            assignment.toBuilder().clearStoreIdentity().build().toByteArray());
+            curator.delete().forPath(path + "/changes");
+        }
+        InMemoryObjectStore copy = copyBucket();
+        copy.getObjects().keySet().removeIf(key -> key.matches("(c0|cluster-owner|ensemble)/.*"));
+
+        startNode("node-0", copy, "copy");
+
+        awaitConflict("node-0", "lacks the epoch record c0/epoch/");
     }
 
     @Test

@@ -59,7 +59,7 @@ final class TestCluster implements AutoCloseable {
     static final int CONTAINER_COUNT = 6;
     private static final Duration TIMEOUT = Duration.ofSeconds(45);
 
-    private final ObjectStore logBucket = new InMemoryObjectStore();
+    private final InMemoryObjectStore logBucket = new InMemoryObjectStore();
     private final InMemoryObjectStore store = new InMemoryObjectStore(System::currentTimeMillis);
     private final ClusterRecord clusterRecord;
     private final Map<String, Node> nodes = new TreeMap<>();
@@ -118,6 +118,10 @@ final class TestCluster implements AutoCloseable {
 
     InMemoryObjectStore getStore() {
         return store;
+    }
+
+    InMemoryObjectStore getLogBucket() {
+        return logBucket;
     }
 
     EpochstoreClient getClient() {

@@ -2,6 +2,7 @@ package io.epochstore.cli.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.core.bucket.BucketEditor;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.objectstore.s3.S3Stores;
@@ -23,8 +24,9 @@ public final class BucketSafetyOption {
             description = "Use a bucket although its server or a setting loses data, leaks space or cannot be read.")
     private boolean unsafeBucketAccepted;
 
-    /** Throws if the empty buckets at {@code uris} must not be added to a cluster. Blocks. */
-    public void verifyNewBuckets(List<StoreUri> uris, Environment environment) {
+    /** Throws if {@code editor} must not give the buckets at {@code uris} to a cluster, and passes it the option. Blocks. */
+    public void verifyNewBuckets(BucketEditor editor, List<StoreUri> uris, Environment environment) {
+        editor.setUnsafeAccepted(unsafeBucketAccepted);
         for (StoreUri uri : uris) {
             try (S3Stores stores = S3Stores.open(List.of(uri), environment, ByteBufAllocator.DEFAULT, "bucket")) {
                 var probes = new ProbeObjects(stores.getRetryingStore(), environment);
@@ -44,7 +46,22 @@ public final class BucketSafetyOption {
         CompletableFuture<List<String>> inspection =
                 environment.scheduler().fork("inspect-store", () -> inspectAndProbeStore(stores, existingKey));
         stores.verifyAtomicCreate();
-        List<String> findings = environment.scheduler().await(inspection);
+        verifyFindings(environment.scheduler().await(inspection));
+    }
+
+    /** Like {@link #verifySafety}, without the checks that write. */
+    void verifySettings(S3Stores stores, String existingKey) {
+        verifyFindings(inspectStore(stores, existingKey));
+    }
+
+    /** Throws if a bucket of {@code stores} has a rule that expires or archives live objects. Blocks. */
+    void verifyLifecycleRules(S3Stores stores) {
+        if (!unsafeBucketAccepted) {
+            verifyFindings(stores.findExpiringRules());
+        }
+    }
+
+    private void verifyFindings(List<String> findings) {
         checkArgument(
                 findings.isEmpty() || unsafeBucketAccepted,
                 "%s; correct the store, its settings or its permissions, or pass --accept-unsafe-bucket",

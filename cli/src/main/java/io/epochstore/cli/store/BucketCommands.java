@@ -95,6 +95,7 @@ public final class BucketCommands {
     @Command(name = "relocate", description = "In a copy of the store, record where the copy of an added bucket is.")
     void relocateBucket(
             @Mixin StoreOption store,
+            @Mixin BucketSafetyOption safety,
             @Mixin ResultPrinter printer,
             @Option(
                             names = "--take-over",
@@ -104,10 +105,14 @@ public final class BucketCommands {
             @Parameters(paramLabel = "INDEX", description = "The bucket.") int index,
             @Parameters(paramLabel = "URI", description = "Its new location.") String uri) {
         printBuckets(
-                editBuckets(
-                        store,
-                        (editor, _) ->
-                                editor.relocateBucket(index, StoreUri.parse(uri).toString(), takeOver)),
+                editBuckets(store, (editor, environment) -> {
+                    StoreUri target = StoreUri.parse(uri);
+                    return editor.relocateBucket(
+                            index,
+                            target.toString(),
+                            takeOver,
+                            () -> safety.verifyNewBuckets(editor, List.of(target), environment));
+                }),
                 List.of(),
                 store,
                 printer);
@@ -120,7 +125,7 @@ public final class BucketCommands {
             List<StoreUri> uris,
             List<Integer> retiringIndexes) {
         return editBuckets(store, (editor, environment) -> {
-            safety.verifyNewBuckets(uris, environment);
+            safety.verifyNewBuckets(editor, uris, environment);
             return editor.changeBuckets(
                     role, uris.stream().map(StoreUri::toString).toList(), retiringIndexes);
         });

@@ -3,6 +3,7 @@ package io.epochstore.core.bucket;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Origin;
+import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.BucketRecords;
 import io.epochstore.core.format.layout.ClusterRecord;
@@ -11,11 +12,16 @@ import io.epochstore.core.format.layout.OwnerRecord;
 import io.epochstore.core.format.layout.OwnerRecord.Lineage;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * record and the bucket's own owner record name that store. Thread-safe; methods block.
  */
 final class AddedBucketOwnership {
+    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(4);
+
     private final ClusterRecord cluster;
     private final OriginCheck firstBucket;
 
@@ -81,7 +89,7 @@ final class AddedBucketOwnership {
      * @throws BucketOwnershipException if it records another owner
      */
     boolean tryProtectBucket(AddedBucket entry) {
-        ObjectStore bucket = firstBucket.connector().openRetryingBucket(entry.uri(), firstBucket.environment());
+        ObjectStore bucket = openBucket(entry);
         BucketOwner owner = readOwner(bucket);
         verifyOwner(entry, owner);
         if (owner.latest().isPresent()) {
@@ -91,6 +99,49 @@ final class AddedBucketOwnership {
         return storeId.isPresent()
                 && new BucketRecords(bucket, cluster).readIdentity(bucket).equals(Optional.of(entry.id()))
                 && owner.tryRecord(storeId.get(), Lineage.ORIGINAL, List.of());
+    }
+
+    /**
+     * Returns the buckets of this store whose objects were all created again since their owner record. A bucket that is
+     * down is omitted, unless it is the only log bucket, without which nothing serves anyway.
+     */
+    List<Integer> listRestored(BucketRecord buckets) {
+        Scheduler scheduler = firstBucket.environment().scheduler();
+        Map<Integer, CompletableFuture<Boolean>> answers = new TreeMap<>();
+        for (int index : buckets.listInUse()) {
+            buckets.findAddedBucket(index)
+                    .ifPresent(entry -> answers.put(index, scheduler.fork("read-origin", () -> isRestored(entry))));
+        }
+        scheduler.awaitCompletion(
+                CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new)), ANSWER_TIMEOUT);
+        return answers.entrySet().stream()
+                .filter(answer -> answer.getValue().state() == Future.State.SUCCESS
+                        || buckets.listActive(Role.LOG).equals(List.of(answer.getKey())))
+                .filter(answer -> scheduler.await(answer.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Records the new creation times of a bucket that {@link #listRestored} has returned. */
+    void recordRestore(AddedBucket entry) {
+        while (true) {
+            BucketOwner owner = readOwner(openBucket(entry));
+            verifyOwner(entry, owner);
+            OwnerRecord recorded = owner.latest().orElse(null);
+            if (recorded == null || owner.tryRecord(recorded.storeId(), recorded.lineage(), recorded.uris())) {
+                return;
+            }
+        }
+    }
+
+    private boolean isRestored(AddedBucket entry) {
+        BucketOwner owner = readOwner(openBucket(entry));
+        return findStoreId(entry).filter(owner::belongsTo).isPresent()
+                && !owner.check().hasOrigin(owner.latest().orElseThrow().origin());
+    }
+
+    private ObjectStore openBucket(AddedBucket entry) {
+        return firstBucket.connector().openRetryingBucket(entry.uri(), firstBucket.environment());
     }
 
     BucketOwner readOwner(ObjectStore bucket) {

@@ -3,7 +3,6 @@ package io.epochstore.core.bucket;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
-import io.epochstore.core.bucket.StoreOwnership.Status;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
@@ -13,6 +12,7 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.OwnerRecord.Lineage;
 import io.epochstore.core.format.layout.OwnerRecords;
+import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ListPage;
@@ -43,6 +43,7 @@ public final class BucketEditor {
     private final AddedBucketOwnership addedOwnership;
     private final BucketConnector connector;
     private final Environment environment;
+    private boolean unsafeAccepted;
 
     /** Each of {@code formatBuckets} retries its requests. */
     public BucketEditor(
@@ -59,8 +60,13 @@ public final class BucketEditor {
         this.environment = environment;
     }
 
+    /** Sets whether nodes skip the safety checks of the buckets that this editor adds or relocates. Call it before a change. */
+    public void setUnsafeAccepted(boolean accepted) {
+        unsafeAccepted = accepted;
+    }
+
     public BucketRecord readRecord() {
-        return records.readLatest();
+        return Rereader.withBackoff(environment).rereadOnFailure(records::readLatest);
     }
 
     /** Adds the empty buckets at {@code uris}, and begins the retirement of the log buckets {@code retiringIndexes}. */
@@ -88,7 +94,13 @@ public final class BucketEditor {
                     base.getBucketCount() + newUris.size() <= BucketLayout.MAX_BUCKETS,
                     "a cluster has at most %s buckets",
                     BucketLayout.MAX_BUCKETS);
-            UUID storeId = storeOwnership.establishStoreId(base, _ -> false, _ -> false, Status::verifyKnown);
+            UUID storeId = storeOwnership.establishStoreId(base, _ -> false, _ -> false, status -> {
+                status.verifyKnown();
+                // A refused command must not change the store id.
+                if (buckets.stream().anyMatch(bucket -> bucket.state() == State.ACTIVE)) {
+                    status.verifyAddedBuckets(base);
+                }
+            });
             var _ = addedOwnership.verifyRecord(createSuccessor(base, buckets));
             for (String uri : newUris) {
                 UUID id = establishIdentity(uri);
@@ -103,9 +115,15 @@ public final class BucketEditor {
                                 owner.latest().isEmpty(),
                                 "%s was added to another store of this cluster: its original, or a copy. Use another bucket",
                                 uri));
-                buckets.add(new AddedBucket(id, role, State.ACTIVE, uri, originCheck.readOrigin(), storeId));
+                buckets.add(new AddedBucket(
+                        id, role, State.ACTIVE, uri, originCheck.readOrigin(), storeId, unsafeAccepted));
             }
         });
+    }
+
+    /** Creates the copy of the latest record, if its change was interrupted before that. */
+    public void completeLastChange() {
+        var _ = updateRecord((_, _) -> {});
     }
 
     /** Ends the retirement of bucket {@code index}. The caller has verified that no container needs it, or can still choose it. */
@@ -122,8 +140,9 @@ public final class BucketEditor {
      * from the copy, so none can still use the previous URI.
      *
      * @param takeOver the operator's statement that no other store will use that bucket again, and that no node runs
+     * @param safetyCheck may write probe objects in the bucket, and throws to refuse it
      */
-    public BucketRecord relocateBucket(int index, String uri, boolean takeOver) {
+    public BucketRecord relocateBucket(int index, String uri, boolean takeOver, Runnable safetyCheck) {
         return updateRecord((base, buckets) -> {
             ObjectStore target = openBucket(uri);
             if (takeOver && index >= 0 && index < base.formatBucketCount()) {
@@ -142,6 +161,9 @@ public final class BucketEditor {
                     "%s is neither bucket %s nor a copy of it; for a lost log bucket, run 'epochstore bucket replace'",
                     uri,
                     index);
+            if (takeOver) {
+                safetyCheck.run();
+            }
             boolean hasMovedWithStore = sharesServer(target) && originCheck.hasOrigin(entry.origin());
             UUID storeId = storeOwnership.establishStoreId(base, _ -> false, _ -> false, status -> {
                 if (!takeOver && !hasMovedWithStore) {
@@ -169,11 +191,21 @@ public final class BucketEditor {
                     verifyUnowned(owner, entry, hasMovedWithStore);
                 }
             });
-            if (!isRecorded) {
+            if (!takeOver) {
+                // Only now is the bucket known to be no other store's.
+                safetyCheck.run();
+            }
+            if (!isRecorded || (unsafeAccepted && !entry.unsafeAccepted())) {
                 buckets.set(
                         index - base.formatBucketCount(),
                         new AddedBucket(
-                                entry.id(), entry.role(), entry.state(), uri, originCheck.readOrigin(), storeId));
+                                entry.id(),
+                                entry.role(),
+                                entry.state(),
+                                uri,
+                                originCheck.readOrigin(),
+                                storeId,
+                                unsafeAccepted));
             }
         });
     }
@@ -237,7 +269,7 @@ public final class BucketEditor {
     /** {@code change} modifies a list of the added buckets of the latest record, again if another editor was first. */
     private BucketRecord updateRecord(BiConsumer<BucketRecord, List<AddedBucket>> change) {
         while (true) {
-            BucketRecord base = records.readLatest();
+            BucketRecord base = readRecord();
             List<AddedBucket> buckets = new ArrayList<>(base.addedBuckets());
             change.accept(base, buckets);
             if (buckets.equals(base.addedBuckets())) {

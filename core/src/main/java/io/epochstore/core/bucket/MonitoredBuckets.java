@@ -11,6 +11,7 @@ import io.epochstore.core.format.layout.BucketRecords;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.IncompatibleStoreException;
+import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -94,7 +95,8 @@ public final class MonitoredBuckets implements BucketDirectory {
      * @throws IncompatibleStoreException if the format buckets are copies, and an added bucket is that of the original
      */
     public void loadRecord() {
-        installRecord(new BucketRecords(openRetryingStore(), cluster).readLatest());
+        installRecord(Rereader.withBackoff(environment)
+                .rereadOnFailure(new BucketRecords(openRetryingStore(), cluster)::readLatest));
     }
 
     /**
@@ -131,6 +133,16 @@ public final class MonitoredBuckets implements BucketDirectory {
                         .orElse(true);
     }
 
+    /** Returns the added buckets that were restored object by object, among those that answer. Blocks. */
+    public List<Integer> listRestoredBuckets() {
+        return ownership.listRestored(record);
+    }
+
+    /** Makes the restored buckets {@code indexes} count as current. Blocks. */
+    public void acceptRestoredBuckets(List<Integer> indexes) {
+        indexes.forEach(index -> record.findAddedBucket(index).ifPresent(ownership::recordRestore));
+    }
+
     /** Returns the store that consists of all buckets. It makes a single attempt for each call. */
     public ObjectStore getStore() {
         return store;
@@ -161,7 +173,8 @@ public final class MonitoredBuckets implements BucketDirectory {
     @Override
     public BucketRecord requireRecord(int number, ObjectStore objects) {
         while (record.number() < number) {
-            BucketRecord required = new BucketRecords(objects, cluster).requireRecord(number);
+            BucketRecord required = Rereader.withBackoff(environment)
+                    .rereadOnFailure(() -> new BucketRecords(objects, cluster).requireRecord(number));
             try {
                 installRecord(required);
             } catch (ObjectStoreException failure) {

@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecords;
+import io.epochstore.core.format.layout.EnsembleRecord;
+import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.runtime.Parallel;
+import io.epochstore.simulator.StoreFault;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,7 +60,7 @@ class BucketEditorTest {
             assertRefused(fixture, Role.CHUNK, List.of("used"), List.of(), "not empty");
             assertRefused(fixture, Role.CHUNK, List.of("format0"), List.of(), "already belongs");
             assertThatThrownBy(() -> fixture.editor.completeRetirement(2)).hasMessageContaining("active");
-            assertThatThrownBy(() -> fixture.editor.relocateBucket(2, "copy", false))
+            assertThatThrownBy(() -> fixture.editor.relocateBucket(2, "copy", false, () -> {}))
                     .hasMessageContaining("may be using");
             assertThat(fixture.editor.readRecord()).isEqualTo(expected);
         });
@@ -71,8 +75,9 @@ class BucketEditorTest {
             assertThatThrownBy(() -> fixture.startNode(List.of("format-copy"))).hasMessageContaining("bucket relocate");
 
             BucketEditor editor = fixture.createEditor(List.of("format-copy"));
-            assertThatThrownBy(() -> editor.relocateBucket(1, "empty", false)).hasMessageContaining("nor a copy");
-            editor.relocateBucket(1, "log-copy", false);
+            assertThatThrownBy(() -> editor.relocateBucket(1, "empty", false, () -> {}))
+                    .hasMessageContaining("nor a copy");
+            editor.relocateBucket(1, "log-copy", false, () -> {});
             fixture.startNode(List.of("format-copy")).getStore().create("key.b1", Unpooled.wrappedBuffer(new byte[1]));
             assertThat(fixture.getObjects("log-copy")).containsKey("key.b1");
             assertThat(fixture.getObjects("log")).doesNotContainKey("key.b1");
@@ -116,6 +121,35 @@ class BucketEditorTest {
             fixture.getObjects("used").put("video", new byte[1]);
 
             assertRefused(fixture, Role.CHUNK, List.of("used"), List.of(), "not empty");
+        });
+    }
+
+    @Test
+    void nodeRereadsARecordAndItsCopyAfterCorruptResponses() {
+        runScenario(1, fixture -> {
+            BucketRecord expected = fixture.editor.changeBuckets(Role.LOG, List.of("log"), List.of());
+            var corruptCount = new AtomicInteger();
+            fixture.getStore("format0")
+                    .setFaultInjector(
+                            request -> request.key().matches("buckets/(copy/)?V1") && corruptCount.getAndIncrement() < 5
+                                    ? new StoreFault.CorruptResponse()
+                                    : new StoreFault.None());
+
+            assertThat(fixture.startNode().getRecord()).isEqualTo(expected);
+        });
+    }
+
+    @Test
+    void noSingleWrong404HidesTheLastNumberedRecord() {
+        runScenario(1, fixture -> {
+            var records = new EnsembleRecords(fixture.openBucket("format0"), fixture.cluster.clusterId());
+            for (int number = 1; number <= 9; number++) {
+                records.createIfAbsent(number, new EnsembleRecord(1, /* granted= */ true, "node"));
+                for (int readIndex = 0; readIndex < 12; readIndex++) {
+                    fixture.answerReadWith404("format0", readIndex);
+                    assertThat(records.findLatestNumber()).isEqualTo(number);
+                }
+            }
         });
     }
 

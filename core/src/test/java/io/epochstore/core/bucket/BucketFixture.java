@@ -25,10 +25,10 @@ import java.util.stream.IntStream;
 final class BucketFixture {
     final ClusterRecord cluster;
     final BucketEditor editor;
+    final Environment environment;
     final Scheduler scheduler;
 
     private final Simulation simulation;
-    private final Environment environment;
     private final Map<String, SimulatedObjectStore> stores = new HashMap<>();
 
     private BucketFixture(Simulation simulation, Environment environment, int formatBucketCount) {

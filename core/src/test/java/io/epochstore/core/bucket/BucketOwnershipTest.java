@@ -9,6 +9,7 @@ import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecords;
 import io.epochstore.core.format.layout.OwnerRecords;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Parallel;
 import io.netty.buffer.Unpooled;
@@ -116,7 +117,7 @@ class BucketOwnershipTest {
 
             relocateBucket(fixture, "format0@new", "extra@new");
             assertThatThrownBy(() -> fixture.startWriter("format0@new")).hasMessageContaining("bucket 2 is still");
-            fixture.createEditor(List.of("format0@new")).relocateBucket(2, "other@new", false);
+            fixture.createEditor(List.of("format0@new")).relocateBucket(2, "other@new", false, () -> {});
 
             assertWritesTo(fixture, "format0@new", "extra@new");
         });
@@ -145,11 +146,11 @@ class BucketOwnershipTest {
             addChunkBucket(fixture, isFormat3);
             fixture.copyBucket(ORIGINAL, "copy");
 
-            fixture.createEditor(List.of("copy")).relocateBucket(1, "extra", true);
+            fixture.createEditor(List.of("copy")).relocateBucket(1, "extra", true, () -> {});
 
             assertWritesTo(fixture, "copy", "extra");
             assertThatThrownBy(() -> createObject(fixture.startNode())).hasMessageContaining("another store");
-            fixture.editor.relocateBucket(1, "extra", true);
+            fixture.editor.relocateBucket(1, "extra", true, () -> {});
             assertWritesTo(fixture, ORIGINAL, "extra");
         });
     }
@@ -160,8 +161,8 @@ class BucketOwnershipTest {
             fixture.editor.changeBuckets(Role.LOG, List.of("a", "b", "c"), List.of());
             List.of(ORIGINAL, "a", "b").forEach(name -> fixture.copyBucket(name, name + "-copy"));
             BucketEditor editor = fixture.createEditor(List.of("format0-copy"));
-            editor.relocateBucket(1, "a-copy", false);
-            editor.relocateBucket(2, "b-copy", false);
+            editor.relocateBucket(1, "a-copy", false, () -> {});
+            editor.relocateBucket(2, "b-copy", false, () -> {});
 
             assertThat(editor.changeBuckets(Role.LOG, List.of("d"), List.of(3)).listActive(Role.LOG))
                     .containsExactly(1, 2, 4);
@@ -183,7 +184,7 @@ class BucketOwnershipTest {
             assertThatThrownBy(() -> fixture.startWriter("copy0", "format1")).hasMessageContaining("bucket 1 is still");
             assertThatThrownBy(() -> fixture.startWriter(ORIGINAL, "copy1")).hasMessageContaining("bucket 0 is still");
 
-            fixture.createEditor(List.of("copy0", "format1")).relocateBucket(1, "format1", true);
+            fixture.createEditor(List.of("copy0", "format1")).relocateBucket(1, "format1", true, () -> {});
             fixture.startWriter("copy0", "format1");
             assertThatThrownBy(() -> fixture.startWriter(ORIGINAL, "format1"))
                     .isInstanceOf(BucketOwnershipException.class);
@@ -213,6 +214,34 @@ class BucketOwnershipTest {
         });
     }
 
+    @Test
+    void snapshotAtTheUriOfTheOriginalDoesNotWriteInItsBuckets() {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, false);
+            fixture.snapshotBucket(ORIGINAL, "snapshot");
+            fixture.addAlias("snapshot", ORIGINAL);
+
+            KnownBug.expectFailure(
+                    "bug-snapshot-at-original-endpoint",
+                    () -> assertThatThrownBy(() -> createObject(fixture.startWriter(ORIGINAL)))
+                            .isInstanceOf(BucketOwnershipException.class));
+        });
+    }
+
+    @Test
+    void refusedAdditionWritesNoOwnerRecord() {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, true);
+            fixture.snapshotBucket(ORIGINAL, "format0@new");
+            BucketEditor editor = fixture.createEditor(List.of("format0@new"));
+
+            assertThatThrownBy(() -> editor.changeBuckets(Role.CHUNK, List.of("other"), List.of()))
+                    .hasMessageContaining("is still that of the original");
+
+            assertThat(fixture.getObjects("format0@new").keySet()).noneMatch(BucketOwnershipTest::isOwnerKey);
+        });
+    }
+
     private static void addChunkBucket(BucketFixture fixture, boolean isFormat3) {
         BucketRecord added = fixture.editor.changeBuckets(Role.CHUNK, List.of("extra"), List.of());
         if (!isFormat3) {
@@ -222,8 +251,14 @@ class BucketOwnershipTest {
         added.addedBuckets()
                 .forEach(entry -> fixture.getObjects(entry.uri()).keySet().removeIf(BucketOwnershipTest::isOwnerKey));
         List<AddedBucket> entries = added.addedBuckets().stream()
-                .map(entry ->
-                        new AddedBucket(entry.id(), entry.role(), entry.state(), entry.uri(), entry.origin(), null))
+                .map(entry -> new AddedBucket(
+                        entry.id(),
+                        entry.role(),
+                        entry.state(),
+                        entry.uri(),
+                        entry.origin(),
+                        null,
+                        /* unsafeAccepted= */ false))
                 .toList();
         assertThat(new BucketRecords(fixture.openBucket(ORIGINAL), fixture.cluster)
                         .tryCreate(new BucketRecord(1, 1, entries)))
@@ -235,7 +270,7 @@ class BucketOwnershipTest {
     }
 
     private static void relocateBucket(BucketFixture fixture, String store, String uri) {
-        fixture.createEditor(List.of(store)).relocateBucket(1, uri, false);
+        fixture.createEditor(List.of(store)).relocateBucket(1, uri, false, () -> {});
     }
 
     private static void createObject(MonitoredBuckets node) {

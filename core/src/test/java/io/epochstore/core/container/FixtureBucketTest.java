@@ -13,7 +13,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Every release must open the buckets that the earlier ones wrote. Never replace a released bucket. */
 class FixtureBucketTest {
     @ParameterizedTest
-    @CsvSource({"1, 1, false", "1, 1, true", "2, 2, false", "2, 2, true", "3, 2, false", "3, 2, true"})
+    @CsvSource({
+        "1, 1, false",
+        "1, 1, true",
+        "2, 2, false",
+        "2, 2, true",
+        "3, 2, false",
+        "3, 2, true",
+        "4, 2, false",
+        "4, 2, true"
+    })
     void storedBucketIsReadCompactedAndCollected(int formatVersion, int journalSealCount, boolean crashed) {
         runScenario(cluster -> {
             cluster.getObjects().putAll(FixtureBucket.readObjects(formatVersion));

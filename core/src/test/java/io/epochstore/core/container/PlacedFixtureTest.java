@@ -39,11 +39,12 @@ class PlacedFixtureTest {
                             BucketRecord.State.ACTIVE,
                             "s3://log-" + zone,
                             new BucketRecord.Origin("s3://bucket/", List.of(1000L, 2000L)),
-                            null))
+                            null,
+                            /* unsafeAccepted= */ false))
                     .toList());
 
     @ParameterizedTest
-    @ValueSource(ints = 3)
+    @ValueSource(ints = {3, 4})
     void storedBucketsAreReadCompactedAndExpired(int formatVersion) {
         runScenario(cluster -> {
             cluster.useBuckets(2, 3);

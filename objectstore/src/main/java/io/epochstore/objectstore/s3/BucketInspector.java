@@ -36,9 +36,7 @@ final class BucketInspector {
         }
         checkReplication(existingKey);
         try {
-            List<BucketRule> lifecycleRules = readConfiguration("lifecycle", "LifecycleConfiguration")
-                    .map(lifecycle -> selectRules(lifecycle, "Rule"))
-                    .orElse(List.of());
+            List<BucketRule> lifecycleRules = readLifecycleRules();
             checkExpiration(lifecycleRules);
             checkVersioning(lifecycleRules);
             if (lifecycleRules.stream().anyMatch(rule -> rule.hasTransition("INTELLIGENT_TIERING"))) {
@@ -52,6 +50,12 @@ final class BucketInspector {
             }
             addFinding("cannot check its settings: " + failure.getMessage());
         }
+        return findings;
+    }
+
+    /** Returns a message for each lifecycle rule that expires or archives live objects. */
+    List<String> findExpiringRules() {
+        checkExpiration(readLifecycleRules());
         return findings;
     }
 
@@ -72,6 +76,12 @@ final class BucketInspector {
                     + " and when it removes an empty directory");
         }
         return findings;
+    }
+
+    private List<BucketRule> readLifecycleRules() {
+        return readConfiguration("lifecycle", "LifecycleConfiguration")
+                .map(lifecycle -> selectRules(lifecycle, "Rule"))
+                .orElse(List.of());
     }
 
     private void checkReplication(String key) {

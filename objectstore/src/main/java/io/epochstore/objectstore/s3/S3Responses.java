@@ -106,6 +106,10 @@ final class S3Responses {
 
     /** Returns the role of an object in replication, or empty if it has none. */
     static Optional<String> decodeReplicationStatus(FullHttpResponse response) throws IOException {
+        if (response.status().code() == 404) {
+            // The caller has seen the object, so this is a temporary fault.
+            throw new ProtocolException("status 404 for an existing object");
+        }
         requireSuccessStatus(response);
         return Optional.ofNullable(response.headers().get("x-amz-replication-status"));
     }

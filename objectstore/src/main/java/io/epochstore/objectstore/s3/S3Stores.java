@@ -30,9 +30,7 @@ public final class S3Stores implements AutoCloseable {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_EVENT_LOOP_COUNT = 4;
 
-    private final DefaultCredentialsProvider credentials = DefaultCredentialsProvider.builder()
-            .asyncCredentialUpdateEnabled(true)
-            .build();
+    private final DefaultCredentialsProvider credentials;
     private final Runnable closeAction;
     private final List<BucketClient> clients;
     private final List<ObjectStore> buckets;
@@ -50,6 +48,9 @@ public final class S3Stores implements AutoCloseable {
             Runnable closeAction) {
         this.environment = environment;
         this.closeAction = closeAction;
+        credentials = DefaultCredentialsProvider.builder()
+                .asyncCredentialUpdateEnabled(true)
+                .build();
         clientFactory = uri -> {
             BucketEndpoint endpoint = BucketEndpoint.resolve(uri);
             return new BucketClient(
@@ -63,6 +64,16 @@ public final class S3Stores implements AutoCloseable {
         clients = uris.stream().map(clientFactory).toList();
         buckets = clients.stream().<ObjectStore>map(S3ObjectStore::new).toList();
         store = BucketRouter.of(buckets, environment.scheduler());
+    }
+
+    private S3Stores(S3Stores parent, BucketClient client) {
+        environment = parent.environment;
+        closeAction = () -> {};
+        credentials = parent.credentials;
+        clientFactory = parent.clientFactory;
+        clients = List.of(client);
+        store = new S3ObjectStore(client);
+        buckets = List.of(store);
     }
 
     /**
@@ -100,7 +111,12 @@ public final class S3Stores implements AutoCloseable {
 
     /** Returns a further bucket, which is closed with the others. Makes no request. */
     public ObjectStore openBucket(String uri) {
-        return new S3ObjectStore(addedClients.computeIfAbsent(StoreUri.parse(uri), clientFactory));
+        return selectBucket(uri).getStore();
+    }
+
+    /** Like {@link #openBucket}, as a view that can be inspected. The caller must not close it. */
+    public S3Stores selectBucket(String uri) {
+        return new S3Stores(this, addedClients.computeIfAbsent(StoreUri.parse(uri), clientFactory));
     }
 
     /** Like {@link #getStore}, with the bounded retries that suit a command. */
@@ -121,6 +137,11 @@ public final class S3Stores implements AutoCloseable {
      */
     public List<String> findUnsafeSettings(String existingKey) {
         return inspectBuckets(client -> new BucketInspector(client, environment).findUnsafeSettings(existingKey));
+    }
+
+    /** Returns those messages of {@link #findUnsafeSettings} that name a lifecycle rule. Throws if the rules are unreadable. */
+    public List<String> findExpiringRules() {
+        return inspectBuckets(client -> new BucketInspector(client, environment).findExpiringRules());
     }
 
     /** Returns a message for each bucket whose server is known to lose data. The buckets may be empty. */

@@ -12,7 +12,9 @@ import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.HandOffResponse;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.assignment.EpochPositions;
 import io.epochstore.server.heartbeat.PeerHealth;
 import io.epochstore.server.metrics.NodeMetrics;
 import java.time.Duration;
@@ -22,7 +24,9 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,6 +39,10 @@ public final class ContainerHost implements AutoCloseable {
     /** Indexed by container id. Confined to the cluster agent's thread. */
     private final List<ProgressMeter> progressMeters;
 
+    /** By container id, the latest position at which an instance has terminated or will terminate. */
+    private final Map<Integer, CompletableFuture<EpochPosition>> finalPositions = new ConcurrentSkipListMap<>();
+
+    private final Scheduler scheduler;
     private final NodeMetrics metrics;
     private final Queue<TakeoverReport> takeovers =
             Queues.synchronizedQueue(EvictingQueue.create(MAX_TAKEOVER_REPORTS));
@@ -50,6 +58,7 @@ public final class ContainerHost implements AutoCloseable {
 
     /** Creates a host that follows the views of the coordinator in {@code context}. */
     public ContainerHost(HostContext context) {
+        this.scheduler = context.scheduler();
         this.metrics = context.metrics();
         var listener = new SupervisorListener();
         this.supervisors = IntStream.range(
@@ -178,15 +187,31 @@ public final class ContainerHost implements AutoCloseable {
                 supervisors.stream().map(ContainerSupervisor::sealInstance).toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Returns, by container id, the end of the latest epoch that this node has sealed. */
-    public Map<Integer, EpochPosition> getSealedPositions() {
+    /**
+     * Closes every container, and returns, by container id, the end of the latest epoch that this node has owned. However
+     * that epoch has ended, this node has acknowledged nothing after that position. Blocks, but for no store request.
+     */
+    public Map<Integer, EpochPosition> closeAndGetFinalPositions() {
+        supervisors.forEach(ContainerSupervisor::stopOpening);
+        IntStream.range(0, supervisors.size()).forEach(this::trackFinalPosition);
+        close();
         Map<Integer, EpochPosition> positions = new TreeMap<>();
-        IntStream.range(0, supervisors.size())
-                .forEach(containerId -> supervisors
-                        .get(containerId)
-                        .getSealedPosition()
-                        .ifPresent(position -> positions.put(containerId, position)));
+        finalPositions.forEach((containerId, future) -> {
+            EpochPosition position = scheduler.await(future);
+            if (position.getEpoch() > 0) {
+                positions.put(containerId, position.toBuilder().setSealed(true).build());
+            }
+        });
         return positions;
+    }
+
+    private void trackFinalPosition(int containerId) {
+        supervisors.get(containerId).getInstance().ifPresent(instance -> {
+            var _ = finalPositions.merge(
+                    containerId,
+                    instance.getFinalPosition(),
+                    (earlier, later) -> earlier.thenCombine(later, BinaryOperator.maxBy(EpochPositions.ORDER)));
+        });
     }
 
     /** Closes every container without a store request. */
@@ -244,6 +269,7 @@ public final class ContainerHost implements AutoCloseable {
     private final class SupervisorListener implements ContainerSupervisor.Listener {
         @Override
         public void onTakeover(TakeoverReport report) {
+            trackFinalPosition(report.getContainerId());
             takeovers.add(report);
         }
 

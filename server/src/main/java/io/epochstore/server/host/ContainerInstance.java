@@ -7,6 +7,7 @@ import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.runtime.Clock;
 import io.epochstore.server.assignment.EpochPositions;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** One container instance on this node, with its measured load. Thread-safe. */
 final class ContainerInstance {
@@ -40,6 +41,13 @@ final class ContainerInstance {
 
     EpochPosition toPosition(TakeoverHint hint) {
         return EpochPositions.toPosition(hint, restoreCount);
+    }
+
+    /** Completes at the termination, with epoch 0 if this instance has owned none. */
+    CompletableFuture<EpochPosition> getFinalPosition() {
+        return container
+                .getTermination()
+                .thenApply(_ -> toPosition(container.getStatus().hint()));
     }
 
     /** Returns the container's status if it serves. */

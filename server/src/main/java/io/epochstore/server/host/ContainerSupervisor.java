@@ -51,7 +51,6 @@ final class ContainerSupervisor {
     private final Listener listener;
     private final RoleWatch roles;
     private volatile @Nullable ContainerInstance instance;
-    private volatile @Nullable EpochPosition sealedPosition;
     private volatile @Nullable EpochPosition claimedPosition;
     private volatile @Nullable RequestException openFailure;
 
@@ -155,24 +154,14 @@ final class ContainerSupervisor {
                         .orElseGet(HandOffResponse::getDefaultInstance));
     }
 
-    /** Hands off a serving instance and closes any other. The position has epoch 0 if none served. */
-    CompletableFuture<EpochPosition> sealInstance() {
+    /** Hands off a serving instance and closes any other. */
+    CompletableFuture<?> sealInstance() {
         ContainerInstance current = instance;
         if (current != null && current.getServingStatus().isPresent()) {
-            return current.getContainer().handOff().thenApply(hint -> {
-                EpochPosition position =
-                        current.toPosition(hint).toBuilder().setSealed(true).build();
-                sealedPosition = position;
-                return position;
-            });
+            return current.getContainer().handOff();
         }
         closeInstance();
-        return CompletableFuture.completedFuture(EpochPosition.getDefaultInstance());
-    }
-
-    /** Returns the end of the latest epoch that this node has sealed. */
-    Optional<EpochPosition> getSealedPosition() {
-        return Optional.ofNullable(sealedPosition);
+        return CompletableFuture.completedFuture(null);
     }
 
     /** Returns the start of the latest epoch that this node has claimed, if the assignment has only an earlier one. */

@@ -8,6 +8,7 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EnsembleRecords;
+import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.OwnerRecord;
 import io.epochstore.core.format.layout.Rereader;
@@ -62,10 +63,12 @@ final class CopyCheck {
         List<Long> creationTimes = readCreationTimes();
         boolean hasEvidence = view.assignment().hasStoreIdentity();
         boolean hasRecordedOrigin = hasEvidence && !isCopy(identity, creationTimes);
+        List<Integer> restoredBuckets = context.directory().listRestoredBuckets();
         UUID storeId = establishStoreId(view, status -> {
+            boolean mayBeOutdated = status.needsAcceptance() || !restoredBuckets.isEmpty();
             if (!hasEvidence) {
-                verifyAccepted(status);
-            } else if (!hasRecordedOrigin || status.needsAcceptance() || !isRecordedStore(view, status.owner())) {
+                verifyWithoutEvidence(view, mayBeOutdated);
+            } else if (!hasRecordedOrigin || mayBeOutdated || !isRecordedStore(view, status.owner())) {
                 verifyCompleteCopy(view);
                 identity.clearCreationTimesMillis().clearEndpointHashes();
             } else if (!identity.getEndpointHashesList().contains(endpointHash)) {
@@ -73,6 +76,7 @@ final class CopyCheck {
                 verifyContainers(view, BucketBehindException.class);
             }
         });
+        context.directory().acceptRestoredBuckets(restoredBuckets);
         identity.setStoreId(storeId.toString());
         addAttributes(identity, creationTimes);
         return identity.clearBucketNames().addAllBucketNames(context.getBucketNames());
@@ -125,10 +129,23 @@ final class CopyCheck {
                 && owner.matchesStoreId(storeId.isEmpty() ? null : UUID.fromString(storeId));
     }
 
-    private void verifyAccepted(Status status) {
-        if (status.needsAcceptance()) {
+    /** An assignment that nodes of format 1 have left has no evidence, but its hints name epochs that the store must have. */
+    private void verifyWithoutEvidence(ClusterView view, boolean mayBeOutdated) {
+        if (mayBeOutdated) {
             throw newCopyError("this ZooKeeper has no evidence against which to check it");
         }
+        List<String> epochKeys = IntStream.range(0, view.assignment().getContainersCount())
+                .filter(containerId -> view.getContainer(containerId).getHint().getEpoch() > 0)
+                .mapToObj(containerId -> new EpochKey(
+                                containerId,
+                                view.getContainer(containerId).getHint().getEpoch())
+                        .format())
+                .toList();
+        Parallel.forEach(context.getScheduler(), "verify-epoch", MAX_CONCURRENT_RECOVERIES, epochKeys, key -> {
+            if (!store.exists(key)) {
+                throw newCopyError("it lacks the epoch record " + key);
+            }
+        });
     }
 
     private void addAttributes(StoreIdentity.Builder identity, List<Long> creationTimes) {
@@ -170,7 +187,9 @@ final class CopyCheck {
     /** Only a graceful stop records the final position of each container, against which a copy can be checked. */
     private void verifyCompleteCopy(ClusterView view) {
         if (!view.assignment().getContainersList().stream()
-                .allMatch(entry -> entry.getHint().getSealed())) {
+                        .allMatch(entry -> entry.getHint().getSealed())
+                // A member that has crashed may have served an epoch that the assignment lacks.
+                || view.getLiveMembers().stream().anyMatch(member -> !member.getDraining())) {
             throw newCopyError("the cluster did not stop gracefully");
         }
         verifyContainers(view, RuntimeException.class);

@@ -141,8 +141,10 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
     public void acceptRestore(long expectedVersion) {
         var operations = new ClusterOperations(context.coordinator());
         context.directory().loadRecord();
+        List<Integer> restoredBuckets = context.directory().listRestoredBuckets();
         operations.acceptRestore(copyCheck.establishAttributes(context.readFreshView()), expectedVersion);
         var _ = context.ownership().recordAcceptance(context.directory().getRecord());
+        context.directory().acceptRestoredBuckets(restoredBuckets);
         operations.awaitReopening();
         LOG.warn("An operator has accepted the store {} as a restore", context.getBucketNames());
     }

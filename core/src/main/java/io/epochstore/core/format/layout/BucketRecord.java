@@ -36,6 +36,7 @@ public record BucketRecord(int number, int formatBucketCount, List<AddedBucket> 
      * @param id random; also in the bucket's identity object
      * @param origin the first format bucket for which {@code uri} is valid
      * @param storeId the store for which {@code uri} is valid; null in an entry of format 3
+     * @param unsafeAccepted whether the operator has waived the safety checks of the bucket at {@code uri}
      */
     public record AddedBucket(
             UUID id,
@@ -43,9 +44,14 @@ public record BucketRecord(int number, int formatBucketCount, List<AddedBucket> 
             State state,
             String uri,
             Origin origin,
-            @Nullable UUID storeId) {
+            @Nullable UUID storeId,
+            boolean unsafeAccepted) {
         public AddedBucket withState(State newState) {
-            return new AddedBucket(id, role, newState, uri, origin, storeId);
+            return new AddedBucket(id, role, newState, uri, origin, storeId, unsafeAccepted);
+        }
+
+        public AddedBucket withUnsafeAccepted(boolean accepted) {
+            return new AddedBucket(id, role, state, uri, origin, storeId, accepted);
         }
     }
 

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiFunction;
 
 /** The stored sequence of {@link BucketRecord}s, and the identity objects of added buckets. Thread-safe; every call blocks. */
 public final class BucketRecords {
@@ -21,6 +22,7 @@ public final class BucketRecords {
     private static final List<State> STATES = List.of(State.ACTIVE, State.RETIRING, State.RETIRED);
 
     private static final int STORE_IDS_TAG = 1;
+    private static final int UNSAFE_ACCEPTED_TAG = 2;
 
     private final ClusterRecord cluster;
     private final NumberedRecords records;
@@ -101,17 +103,31 @@ public final class BucketRecords {
     private Optional<BucketRecord> readObject(NumberedRecords source, int number) {
         return source.readBody(source.formatKey(number)).map(body -> {
             List<AddedBucket> buckets = body.readList(BucketRecords::readBucket);
+            TaggedFields fields = TaggedFields.readFrom(body, STORE_IDS_TAG, UNSAFE_ACCEPTED_TAG);
+            List<AddedBucket> withStoreIds = readAttributes(fields, STORE_IDS_TAG, buckets, BucketRecords::readStoreId);
             return new BucketRecord(
                     number,
                     cluster.bucketNames().size(),
-                    TaggedFields.readFrom(body, STORE_IDS_TAG)
-                            .readField(
-                                    STORE_IDS_TAG,
-                                    field -> buckets.stream()
-                                            .map(bucket -> readStoreId(bucket, field))
-                                            .toList())
-                            .orElse(buckets));
+                    readAttributes(
+                            fields,
+                            UNSAFE_ACCEPTED_TAG,
+                            withStoreIds,
+                            (bucket, field) -> bucket.withUnsafeAccepted(field.readBoolean())));
         });
+    }
+
+    /** Applies the field {@code tag}, which has one value for each of {@code buckets}, if it is present. */
+    private static List<AddedBucket> readAttributes(
+            TaggedFields fields,
+            int tag,
+            List<AddedBucket> buckets,
+            BiFunction<AddedBucket, BinaryReader, AddedBucket> readValue) {
+        return fields.readField(
+                        tag,
+                        field -> buckets.stream()
+                                .map(bucket -> readValue.apply(bucket, field))
+                                .toList())
+                .orElse(buckets);
     }
 
     private static void createObject(NumberedRecords target, BucketRecord content) {
@@ -120,6 +136,12 @@ public final class BucketRecords {
         if (buckets.stream().anyMatch(bucket -> bucket.storeId() != null)) {
             TaggedFields.writeField(
                     body, STORE_IDS_TAG, field -> buckets.forEach(bucket -> writeStoreId(bucket, field)));
+        }
+        if (buckets.stream().anyMatch(AddedBucket::unsafeAccepted)) {
+            TaggedFields.writeField(
+                    body,
+                    UNSAFE_ACCEPTED_TAG,
+                    field -> buckets.forEach(bucket -> field.writeBoolean(bucket.unsafeAccepted())));
         }
         target.createIfAbsent(content.number(), body);
     }
@@ -134,7 +156,14 @@ public final class BucketRecords {
 
     private static AddedBucket readStoreId(AddedBucket bucket, BinaryReader reader) {
         UUID storeId = reader.readBoolean() ? reader.readUuid() : null;
-        return new AddedBucket(bucket.id(), bucket.role(), bucket.state(), bucket.uri(), bucket.origin(), storeId);
+        return new AddedBucket(
+                bucket.id(),
+                bucket.role(),
+                bucket.state(),
+                bucket.uri(),
+                bucket.origin(),
+                storeId,
+                bucket.unsafeAccepted());
     }
 
     private static void writeBucket(AddedBucket bucket, BinaryWriter writer) {
@@ -152,7 +181,8 @@ public final class BucketRecords {
                 readCode(reader, STATES, "bucket state"),
                 reader.readString(),
                 Origin.readFrom(reader),
-                null);
+                null,
+                /* unsafeAccepted= */ false);
     }
 
     static <T> T readCode(BinaryReader reader, List<T> values, String description) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
@@ -149,7 +150,7 @@ final class ClusterBuckets {
             return rereader.rereadOnFailure(() -> readCopy(index, key)
                     .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "every bucket has it")));
         } catch (CorruptObjectException failure) {
-            if (!failure.isMissing()) {
+            if (!failure.isMissing() || hasClusterObjects(index)) {
                 throw failure;
             }
             throw newBucketError(
@@ -157,6 +158,14 @@ final class ClusterBuckets {
                     "is not formatted: it has no object '" + key
                             + "'. Check the store URI, or run 'epochstore format' for a new cluster");
         }
+    }
+
+    /** Tells a temporary 404, or a lost record, from a bucket that was never formatted. */
+    private boolean hasClusterObjects(int index) {
+        return buckets.get(index).list("", null).objects().stream()
+                .map(ListPage.Entry::key)
+                .anyMatch(key ->
+                        key.equals(ClusterRecord.KEY) || ChunkKey.parse(key).isPresent());
     }
 
     private Optional<Copy> readCopy(int index, String key) {

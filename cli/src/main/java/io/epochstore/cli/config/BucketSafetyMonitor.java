@@ -1,0 +1,130 @@
+package io.epochstore.cli.config;
+
+import io.epochstore.core.bucket.StoreOutages;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
+import io.epochstore.core.format.layout.BucketRecord.State;
+import io.epochstore.core.format.layout.BucketRecords;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.IncompatibleStoreException;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies a node's safety checks to the added buckets, and looks for new lifecycle rules in all buckets while the node runs.
+ * A running node stops only for a finding that loses data. A bucket that gives no answer stops no node, and is checked later.
+ */
+public final class BucketSafetyMonitor {
+    /** How long a starting node waits for the settings of an added bucket, which may be down. */
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration CHECK_INTERVAL = Duration.ofMinutes(1);
+
+    private final BucketSafetyOption safety;
+    private final S3Stores formatBuckets;
+    private final BucketRecords records;
+    private final Environment environment;
+    private final Scheduler scheduler;
+
+    /** The added buckets whose creates are atomic. Confined to the monitoring task. */
+    private final Set<String> verifiedUris = new HashSet<>();
+
+    private BucketRecord latest;
+
+    BucketSafetyMonitor(
+            BucketSafetyOption safety, S3Stores formatBuckets, ClusterRecord cluster, Environment environment) {
+        this.safety = safety;
+        this.formatBuckets = formatBuckets;
+        this.records = new BucketRecords(formatBuckets.getRetryingStore(), cluster);
+        this.environment = environment;
+        this.scheduler = environment.scheduler();
+        this.latest = BucketRecord.createInitial(cluster.bucketNames().size());
+    }
+
+    /** Throws if an added bucket has an unsafe server or setting. Only reads, since the store may be a copy. Blocks. */
+    public void verifyAddedSettings() {
+        latest = StoreOutages.awaitResult(environment, records::readLatest);
+        List<CompletableFuture<Void>> checks = listActiveBuckets().stream()
+                .filter(entry -> !entry.unsafeAccepted())
+                .map(entry -> scheduler.forkAction(
+                        "check-bucket",
+                        () -> checkBucket(entry, bucket -> {
+                            // An entry of format 3 does not record whether the operator has accepted its settings.
+                            if (entry.storeId() == null) {
+                                safety.verifyLifecycleRules(bucket);
+                            } else {
+                                safety.verifySettings(bucket, ClusterRecord.KEY);
+                            }
+                        })))
+                .toList();
+        scheduler.awaitCompletion(CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new)), START_TIMEOUT);
+        checks.stream().filter(CompletableFuture::isDone).forEach(Futures::getCompleted);
+    }
+
+    /** Blocks until a bucket is unsafe, and then throws. The node must have verified that the buckets are its own. */
+    public void monitorBuckets() {
+        while (true) {
+            checkAllBuckets();
+            scheduler.sleep(CHECK_INTERVAL);
+        }
+    }
+
+    /** Makes one round of {@link #monitorBuckets}. */
+    public void checkAllBuckets() {
+        ignoreOutage(() -> latest = records.readLatestFrom(latest));
+        ignoreOutage(() -> safety.verifyLifecycleRules(formatBuckets));
+        for (AddedBucket entry : listActiveBuckets()) {
+            if (!entry.unsafeAccepted()) {
+                checkBucket(entry, safety::verifyLifecycleRules);
+            }
+            if (!verifiedUris.contains(entry.uri())) {
+                checkBucket(entry, bucket -> {
+                    bucket.verifyAtomicCreate();
+                    verifiedUris.add(entry.uri());
+                });
+            }
+        }
+    }
+
+    /** An unsafe log bucket can be replaced, and its retirement needs running nodes. */
+    private List<AddedBucket> listActiveBuckets() {
+        return latest.addedBuckets().stream()
+                .filter(bucket -> bucket.state() == State.ACTIVE)
+                .toList();
+    }
+
+    private void checkBucket(AddedBucket entry, Consumer<S3Stores> check) {
+        S3Stores bucket;
+        try {
+            bucket = formatBuckets.selectBucket(entry.uri());
+        } catch (IllegalArgumentException _) {
+            // The node counts a bucket whose URI it cannot resolve as unreachable, and reports that elsewhere.
+            return;
+        }
+        ignoreOutage(() -> {
+            // A bucket that is deleted, emptied or denies all access is in an outage, whatever its settings are.
+            if (bucket.getStore().exists(ClusterRecord.KEY)) {
+                check.accept(bucket);
+            }
+        });
+    }
+
+    private static void ignoreOutage(Runnable check) {
+        try {
+            check.run();
+        } catch (ObjectStoreException | CorruptObjectException | IncompatibleStoreException failure) {
+            LoggerFactory.getLogger(BucketSafetyMonitor.class).debug("A bucket will be checked later", failure);
+        }
+    }
+}
