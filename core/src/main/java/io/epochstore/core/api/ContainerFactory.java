@@ -19,6 +19,12 @@ public interface ContainerFactory {
         return createContainer(containerId, 0);
     }
 
+    /**
+     * Lists the buckets for the {@link TakeoverHint#listedEpoch} of a container of which the cluster has no evidence. Retries
+     * until the result is cancelled.
+     */
+    CompletableFuture<ListedEpoch> listHighestEpoch(int containerId, boolean restoreAccepted);
+
     /** Returns whether the store has an epoch of the container after {@code epoch}. Makes one attempt. */
     CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch);
 

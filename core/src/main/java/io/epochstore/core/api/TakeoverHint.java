@@ -13,17 +13,32 @@ import org.jspecify.annotations.Nullable;
  * @param journalOffset the first journal slot of that epoch that was not committed
  * @param logOffset the first log slot of that epoch that was not committed
  * @param attemptId the attempt id in that epoch's record
+ * @param listedEpoch takes the place of evidence where the cluster has none
  */
 public record TakeoverHint(
         long epoch,
         long journalOffset,
         long logOffset,
-        @Nullable UUID attemptId) {
+        @Nullable UUID attemptId,
+        ListedEpoch listedEpoch) {
     public static final TakeoverHint NONE = new TakeoverHint(0, 0, 0);
 
     /** Creates a hint that is not evidence. */
     public TakeoverHint(long epoch, long journalOffset, long logOffset) {
         this(epoch, journalOffset, logOffset, null);
+    }
+
+    public TakeoverHint(long epoch, long journalOffset, long logOffset, @Nullable UUID attemptId) {
+        this(epoch, journalOffset, logOffset, attemptId, ListedEpoch.NONE);
+    }
+
+    public TakeoverHint withListedEpoch(ListedEpoch listed) {
+        return new TakeoverHint(epoch, journalOffset, logOffset, attemptId, listed);
+    }
+
+    /** Nothing depends on the last journal record, so its loss does not contradict evidence. */
+    public long getRequiredJournalEnd() {
+        return journalOffset - 1;
     }
 
     public boolean isEvidence() {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.EpochClaim;
+import io.epochstore.core.api.ListedEpoch;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.MemoryPool.Priority;
@@ -18,6 +19,7 @@ import io.epochstore.core.maintenance.compaction.CompactionMemory;
 import io.epochstore.core.maintenance.gc.BatchBudget;
 import io.epochstore.core.maintenance.retention.WallClockHistory;
 import io.epochstore.core.read.range.ReadResources;
+import io.epochstore.core.recovery.EpochListing;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.write.checkpoint.DirectChunkPolicy;
@@ -26,9 +28,12 @@ import io.epochstore.core.write.commit.CommitSchedule;
 import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.objectstore.scheduler.StoreScheduler;
 import io.epochstore.objectstore.scheduler.StoreSchedulers;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.Optional;
@@ -100,6 +105,18 @@ public final class ContainerRuntime implements ContainerFactory {
                 containerId,
                 containerCount - 1);
         return new SegmentContainer(node, containerId, loadBytesPerSecond);
+    }
+
+    @Override
+    public CompletableFuture<ListedEpoch> listHighestEpoch(int containerId, boolean restoreAccepted) {
+        var scope = new EpochScope(node, containerId, /* loadBytesPerSecond= */ 0);
+        Scheduler tasks = scope.getEnvironment().scheduler();
+        var listing = new EpochListing(scope.getStore(), scope.getSessions()::getSession, tasks, restoreAccepted);
+        CompletableFuture<ListedEpoch> result = tasks.fork(
+                        "list-epochs", () -> RequestClass.TAKEOVER.call(listing::findHighestEpoch))
+                .copy();
+        Futures.addListener(result, scope::cancel);
+        return result;
     }
 
     @Override

@@ -22,6 +22,7 @@ import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +36,9 @@ import java.util.stream.Stream;
  * @param snapshot the epoch's first journal version
  * @param permanentSlots the slots of the previous epoch that are never deleted
  * @param reservedUntilMillis the store's time before which no takeover follows, because a repair is running; or 0
+ * @param repairedLogEnd in the record that commits a repair, the slot of the previous log below which the repair has replayed
+ *     or reported every operation; {@link #ALL_SLOTS} if it has sealed the segments for a loss of the last slots
+ * @param lastSkippedEpoch 0 unless this epoch is {@linkplain #isSkipped skipped}; then so are all up to that one
  */
 public record EpochRecord(
         String ownerId,
@@ -43,10 +47,16 @@ public record EpochRecord(
         long previousLogEnd,
         JournalState snapshot,
         PermanentSlots permanentSlots,
-        long reservedUntilMillis) {
+        long reservedUntilMillis,
+        OptionalLong repairedLogEnd,
+        long lastSkippedEpoch) {
+    public static final long ALL_SLOTS = Long.MAX_VALUE;
+
     private static final int JOURNAL_SEAL_COUNT_TAG = 1;
     private static final int RESERVED_UNTIL_TAG = 2;
     private static final int SEALS_TAG = 4;
+    private static final int REPAIRED_LOG_END_TAG = 5;
+    private static final int LAST_SKIPPED_EPOCH_TAG = 6;
     private static final int FORMAT_1_JOURNAL_SEAL_COUNT = 1;
 
     /**
@@ -71,7 +81,9 @@ public record EpochRecord(
                 previousLogEnd,
                 snapshot,
                 new PermanentSlots(List.copyOf(seals), /* includesFirstJournalSlot= */ true),
-                /* reservedUntilMillis= */ 0);
+                /* reservedUntilMillis= */ 0,
+                /* repairedLogEnd= */ OptionalLong.empty(),
+                /* lastSkippedEpoch= */ 0);
     }
 
     /** Returns the record that follows {@code lastVersion}, with newly chosen buckets. Blocks. */
@@ -94,7 +106,59 @@ public record EpochRecord(
 
     EpochRecord withReservation(long untilMillis) {
         return new EpochRecord(
-                ownerId, attemptId, previousJournalEnd, previousLogEnd, snapshot, permanentSlots, untilMillis);
+                ownerId,
+                attemptId,
+                previousJournalEnd,
+                previousLogEnd,
+                snapshot,
+                permanentSlots,
+                untilMillis,
+                repairedLogEnd,
+                lastSkippedEpoch);
+    }
+
+    EpochRecord withRepairedLogEnd(long offset) {
+        return new EpochRecord(
+                ownerId,
+                attemptId,
+                previousJournalEnd,
+                previousLogEnd,
+                snapshot,
+                permanentSlots,
+                reservedUntilMillis,
+                OptionalLong.of(offset),
+                lastSkippedEpoch);
+    }
+
+    EpochRecord withLastSkippedEpoch(long epoch) {
+        return new EpochRecord(
+                ownerId,
+                attemptId,
+                previousJournalEnd,
+                previousLogEnd,
+                snapshot,
+                permanentSlots,
+                reservedUntilMillis,
+                repairedLogEnd,
+                epoch);
+    }
+
+    /**
+     * Returns whether the history that a restore discarded may have used this epoch's keys. The epoch then has no owner,
+     * and no object other than this record may be read.
+     */
+    public boolean isSkipped() {
+        return snapshot.epoch() <= lastSkippedEpoch;
+    }
+
+    /** Returns whether a repair created this record, so that no node has served the epoch. */
+    boolean isCreatedByRepair() {
+        return reservedUntilMillis != 0 || repairedLogEnd.isPresent();
+    }
+
+    /** Returns the first slot of the previous log that this epoch neither contains nor knows to be lost. */
+    long getAccountedLogEnd() {
+        return repairedLogEnd.orElse(previousLogEnd);
     }
 
     /** Reads and verifies the record of {@code epoch}, or returns empty if it is absent. Blocks. */
@@ -103,6 +167,17 @@ public record EpochRecord(
         return store.rereadOnFailure(() -> store.objects()
                 .readBytes(key.format(), ByteRange.all())
                 .map(bytes -> decode(store.clusterId(), key, bytes)));
+    }
+
+    /** Reads the record of an {@code epoch} that was claimed. Returns empty if it stays absent or corrupt. Blocks. */
+    public static Optional<EpochRecord> readUnlessDamaged(ContainerStore store, long epoch) {
+        try {
+            return Optional.of(store.rereadOnFailure(() -> read(store, epoch)
+                    .orElseThrow(() -> CorruptObjectException.forMissingObject(
+                            new EpochKey(store.containerId(), epoch), "epoch records are permanent"))));
+        } catch (CorruptObjectException damage) {
+            return Optional.empty();
+        }
     }
 
     public EpochKey getKey() {
@@ -158,6 +233,11 @@ public record EpochRecord(
         }
         snapshot.writePlacementField(body);
         TaggedFields.writeField(body, SEALS_TAG, field -> field.writeList(getPermanentSeals(), ChunkKey::writeTo));
+        repairedLogEnd.ifPresent(
+                offset -> TaggedFields.writeField(body, REPAIRED_LOG_END_TAG, field -> field.writeVarLong(offset)));
+        if (isSkipped()) {
+            TaggedFields.writeField(body, LAST_SKIPPED_EPOCH_TAG, field -> field.writeVarLong(lastSkippedEpoch));
+        }
         return Envelope.encode(clusterId, getKey(), body.toByteArray());
     }
 
@@ -169,7 +249,13 @@ public record EpochRecord(
         long logEnd = body.readVarLong();
         JournalState snapshot = JournalState.readFrom(body, new JournalKey(key.containerId(), key.epoch(), 0));
         TaggedFields fields = TaggedFields.readFrom(
-                body, JOURNAL_SEAL_COUNT_TAG, RESERVED_UNTIL_TAG, JournalState.PLACEMENT_TAG, SEALS_TAG);
+                body,
+                JOURNAL_SEAL_COUNT_TAG,
+                RESERVED_UNTIL_TAG,
+                JournalState.PLACEMENT_TAG,
+                SEALS_TAG,
+                REPAIRED_LOG_END_TAG,
+                LAST_SKIPPED_EPOCH_TAG);
         int sealCount = fields.readField(JOURNAL_SEAL_COUNT_TAG, BinaryReader::readVarInt)
                 .orElse(FORMAT_1_JOURNAL_SEAL_COUNT);
         body.check(
@@ -188,7 +274,11 @@ public record EpochRecord(
                 snapshot.applyPlacementField(fields),
                 new PermanentSlots(
                         seals.orElseGet(() -> listImpliedSeals(key, journalEnd, sealCount, logEnd)), seals.isPresent()),
-                fields.readField(RESERVED_UNTIL_TAG, BinaryReader::readLong).orElse(0L));
+                fields.readField(RESERVED_UNTIL_TAG, BinaryReader::readLong).orElse(0L),
+                fields.readField(REPAIRED_LOG_END_TAG, field -> OptionalLong.of(field.readVarLong()))
+                        .orElseGet(OptionalLong::empty),
+                fields.readField(LAST_SKIPPED_EPOCH_TAG, BinaryReader::readVarLong)
+                        .orElse(0L));
     }
 
     /** Formats 1 and 2 always seal, and name the seals only by their offsets. */

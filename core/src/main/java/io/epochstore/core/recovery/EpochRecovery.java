@@ -69,8 +69,7 @@ final class EpochRecovery {
         if (hint.epoch() != getEpoch() || !epochRecord.attemptId().equals(hint.attemptId())) {
             return false;
         }
-        // Nothing depends on the last journal record, so its loss need not stop the container.
-        journal.requireEndAtLeast(hint.journalOffset() - 1);
+        journal.requireEndAtLeast(hint.getRequiredJournalEnd());
         log.requireEndAtLeast(hint.logOffset());
         return true;
     }
@@ -80,6 +79,9 @@ final class EpochRecovery {
      * latest afterwards. Returns empty if a checkpoint passed the log scan; the caller may then try again.
      */
     Optional<RecoveredState> tryReadCommitted(TakeoverHint hint) {
+        if (epochRecord.isSkipped()) {
+            return Optional.of(loadFirstState(List.of()));
+        }
         scanLog(scanJournal(hint), () -> log.scan(restrictHint(hint).logOffset()));
         long firstUnwritten = log.findFirstUnwritten();
         // Without seals, a slot is part of the log only if no contender can end the log below it.
@@ -100,7 +102,7 @@ final class EpochRecovery {
      * there. {@code onJournal} receives the journal version before the log is read.
      */
     boolean tryReadBelow(TakeoverHint position, Consumer<JournalState> onJournal) {
-        if (!journal.scanBelow(position.journalOffset())) {
+        if (epochRecord.isSkipped() || !journal.scanBelow(position.journalOffset())) {
             return false;
         }
         JournalState state = replayJournal();
@@ -112,12 +114,16 @@ final class EpochRecovery {
     /** Reads what followed the prefetch in one round. If the seals are where {@code hint} says, {@link #seal} does not search. */
     void scanToSeals(TakeoverHint hint) {
         TakeoverHint position = restrictHint(hint);
-        sealsObserved = checkBoth(
-                () -> journal.scanToSeal(position.journalOffset()), () -> log.scanToSeal(position.logOffset()));
+        sealsObserved = !epochRecord.isSkipped()
+                && checkBoth(
+                        () -> journal.scanToSeal(position.journalOffset()), () -> log.scanToSeal(position.logOffset()));
     }
 
     /** Seals the journal, then the log. */
     SealedEpoch seal(TakeoverHint hint) {
+        if (epochRecord.isSkipped()) {
+            return new SealedEpoch(loadFirstState(List.of()), EpochEnd.ofStoppedOwner(epochRecord.snapshot(), 0));
+        }
         CompletableFuture<?> logScan = CompletableFuture.allOf();
         if (!sealsObserved) {
             JournalState unsealedState = scanJournalAndReportedLogEnd(hint);

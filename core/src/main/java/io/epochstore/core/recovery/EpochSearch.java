@@ -1,5 +1,6 @@
 package io.epochstore.core.recovery;
 
+import io.epochstore.core.api.ListedEpoch;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalState;
@@ -41,9 +42,25 @@ final class EpochSearch {
      * Returns an epoch that was the latest at some time during the call, or empty if there was none. A correct {@code
      * hint} takes one round.
      *
-     * @throws BucketBehindException if the store lacks the claim of which {@code hint} is evidence
+     * @throws BucketBehindException if the store lacks the claim of which {@code hint} is evidence, or of which a listing found a key
      */
     Optional<EpochRecord> findLatest(TakeoverHint hint) {
+        Optional<EpochRecord> latest = searchFromHint(hint);
+        long epoch = latest.map(found -> found.snapshot().epoch()).orElse(0L);
+        ListedEpoch listed = hint.listedEpoch();
+        if (epoch < listed.epoch() && !listed.restoreAccepted()) {
+            throw new BucketBehindException(
+                    getKey(epoch + 1), "a stored key proves the claim of epoch " + listed.epoch());
+        }
+        return latest;
+    }
+
+    /** Returns an epoch whose record exists, usually the latest, or 0. Reads no content, so damage does not fail it. */
+    long findRecentEpoch() {
+        return searchAbove(0);
+    }
+
+    private Optional<EpochRecord> searchFromHint(TakeoverHint hint) {
         long knownEpoch = 0;
         if (isPlausible(hint.epoch())) {
             Candidate hinted = readCandidate(hint.epoch(), () -> readHinted(hint));
@@ -110,13 +127,17 @@ final class EpochSearch {
                 throw new BucketBehindException(getKey(hint.epoch()), describeEvidence(hint));
             }
         } catch (CorruptObjectException damage) {
-            // Recovery needs only the latest record.
-            if (store.isSuperseded(hint.epoch())) {
-                return Optional.empty();
+            if (!store.isSuperseded(hint.epoch())) {
+                throw damage;
             }
-            throw damage;
+            // Recovery needs only the latest record, but one wrong 404 must not void the evidence.
+            stored = damage instanceof BucketBehindException
+                    ? EpochRecord.readUnlessDamaged(store, hint.epoch())
+                    : Optional.empty();
         }
-        if (hint.isEvidence() && !stored.orElseThrow().attemptId().equals(hint.attemptId())) {
+        if (hint.isEvidence()
+                && stored.isPresent()
+                && !stored.orElseThrow().attemptId().equals(hint.attemptId())) {
             throw new BucketBehindException(
                     getKey(hint.epoch()),
                     describeEvidence(hint) + ", but the store holds "

@@ -115,7 +115,7 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
 
     @Override
     public int getProbeDistance() {
-        return Format.LOG_WINDOW / 2;
+        return Format.LOG_WINDOW;
     }
 
     @Override

@@ -26,6 +26,7 @@ final class SlotScanner<T> {
     private static final int SEARCH_RESOLUTION = 32;
 
     private static final int EXPONENTIAL_PROBES = 10;
+    private static final int MAX_HINT_MARGIN = 8;
 
     /** Half of a full live log. All of it would exceed the connections that one container gets, and take two rounds. */
     private static final int TAIL_SLOT_COUNT = Format.MAX_LIVE_LOG_CHUNKS / 2;
@@ -98,7 +99,7 @@ final class SlotScanner<T> {
                 ? Probes.chooseBetween(origin, limit + SEARCH_RESOLUTION, SEARCH_RESOLUTION)
                 : Probes.chooseSparse(origin, SEARCH_RESOLUTION, limit);
         // The owner usually commits a few slots after its last report. More than this margin cost another round.
-        int hintMargin = probeDistance / 2;
+        int hintMargin = Math.min(probeDistance / 2, MAX_HINT_MARGIN);
         readSlots(
                 LongStream.concat(
                         chooseLastSlots(origin, slotCount, origin + hintMargin + probeDistance), distantProbes),

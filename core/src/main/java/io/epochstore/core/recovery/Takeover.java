@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.EpochEnd;
 import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
@@ -127,7 +128,7 @@ public final class Takeover {
      * @throws IncompatibleStoreException if the latest epoch has an unsupported format version; nothing is sealed then
      */
     public RecoveredState claim(String ownerId, TakeoverHint hint) {
-        return account.runAdmitted(scheduler, () -> claimAfter(sealLatestEpoch(hint), ownerId, Duration.ZERO));
+        return account.runAdmitted(scheduler, () -> claimNextEpoch(ownerId, hint, Duration.ZERO));
     }
 
     /**
@@ -135,38 +136,40 @@ public final class Takeover {
      * {@link #claimRebuilt} fails with a {@link CorruptObjectException}. Safety does not depend on that.
      */
     public RecoveredState claimReserved(String ownerId, Duration duration) {
-        return account.runAdmitted(scheduler, () -> claimAfter(sealLatestEpoch(TakeoverHint.NONE), ownerId, duration));
+        return account.runAdmitted(scheduler, () -> claimNextEpoch(ownerId, TakeoverHint.NONE, duration));
     }
 
     /**
      * Claims the epoch of {@code snapshot}, which a repair has built. The caller has already occupied {@code seals}.
      *
+     * @param repairedLogEnd see {@link EpochRecord}
      * @throws FencedException if another contender claimed that epoch
      */
     public void claimRebuilt(
             String ownerId,
             long previousJournalEnd,
             long previousLogEnd,
+            long repairedLogEnd,
             JournalState snapshot,
             List<SystemChunkKey> seals) {
-        createRecord(
-                new EpochRecord(ownerId, generateAttemptId(), previousJournalEnd, previousLogEnd, snapshot, seals));
+        createRecord(new EpochRecord(ownerId, generateAttemptId(), previousJournalEnd, previousLogEnd, snapshot, seals)
+                .withRepairedLogEnd(repairedLogEnd));
     }
 
-    /** Returns null if the container has never had an owner. */
-    private @Nullable SealedEpoch sealLatestEpoch(TakeoverHint hint) {
+    /** Returns empty if the container has never had an owner. */
+    private Optional<EpochRecovery> findEpochToSeal(TakeoverHint hint) {
         EpochRecovery recovery = prefetched;
         prefetched = null;
-        if (recovery != null && hint.epoch() <= recovery.getEpoch()) {
+        if (recovery != null && Math.max(hint.epoch(), hint.listedEpoch().epoch()) <= recovery.getEpoch()) {
             verifyEvidence(recovery, hint);
             CompletableFuture<Boolean> latest = scheduler.fork(
                     "epoch-confirm", () -> store.rereadOnFailure(() -> epochs.isLatest(recovery.getEpoch())));
             recovery.scanToSeals(hint);
             if (scheduler.await(latest)) {
-                return sealEpoch(recovery, hint);
+                return Optional.of(recovery);
             }
         }
-        return openLatestEpoch(hint).map(latest -> sealEpoch(latest, hint)).orElse(null);
+        return openLatestEpoch(hint);
     }
 
     /**
@@ -265,6 +268,7 @@ public final class Takeover {
             if (superseded) {
                 recovery = openLatestEpoch(new TakeoverHint(recovery.getEpoch() + 1, 0, 0))
                         .orElseThrow();
+                verifyEvidence(recovery, hint);
             }
         }
         return Optional.empty();
@@ -304,7 +308,9 @@ public final class Takeover {
     private Optional<EpochRecovery> openLatestEpoch(TakeoverHint hint) {
         Optional<EpochRecovery> latest = store.rereadOnFailure(() -> epochs.findLatest(hint))
                 .map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord));
-        latest.ifPresent(recovery -> recovery.tryApplyEvidence(hint));
+        if (latest.isPresent() && !latest.get().tryApplyEvidence(hint)) {
+            verifySupersededEvidence(latest.get(), hint);
+        }
         return latest;
     }
 
@@ -312,6 +318,16 @@ public final class Takeover {
     private void verifyEvidence(EpochRecovery recovery, TakeoverHint hint) {
         if (hint.isEvidence() && !recovery.tryApplyEvidence(hint)) {
             var _ = store.rereadOnFailure(() -> epochs.readHinted(hint));
+            verifySupersededEvidence(recovery, hint);
+        }
+    }
+
+    private void verifySupersededEvidence(EpochRecovery latest, TakeoverHint hint) {
+        if (hint.isEvidence() && hint.epoch() < latest.getEpoch()) {
+            Optional<SupersededEpoch> hinted = hint.epoch() + 1 == latest.getEpoch()
+                    ? Optional.of(new SupersededEpoch(store, latest.getEpochRecord()))
+                    : SupersededEpoch.read(store, hint.epoch());
+            hinted.ifPresent(epoch -> epoch.verifyEnds(hint, latest.getEpoch()));
         }
     }
 
@@ -375,23 +391,37 @@ public final class Takeover {
         return exception.isMissing() && IntStream.range(0, 2).anyMatch(_ -> store.isSuperseded(recovery.getEpoch()));
     }
 
-    private RecoveredState claimAfter(@Nullable SealedEpoch previous, String ownerId, Duration reservation) {
+    private RecoveredState claimNextEpoch(String ownerId, TakeoverHint hint, Duration reservation) {
+        Optional<EpochRecovery> latest = findEpochToSeal(hint);
+        long lastSkippedEpoch = Math.max(
+                hint.listedEpoch().restoreAccepted() ? hint.listedEpoch().epoch() : 0,
+                latest.map(recovery -> recovery.getEpochRecord().lastSkippedEpoch())
+                        .orElse(0L));
+        SealedEpoch previous = latest.map(recovery -> sealEpoch(recovery, hint)).orElse(null);
         long timeMillis = store.getTimeMillis(environment.clock());
-        long reservedUntilMillis = reservation.isZero() ? 0 : timeMillis + reservation.toMillis();
-        if (previous == null) {
-            JournalState snapshot = JournalState.createInitial(store.containerId())
-                    .withPlacement(EpochPlacement.HASHED.chooseNext(store, Format.FIRST_EPOCH));
-            createRecord(new EpochRecord(ownerId, generateAttemptId(), 0, 0, snapshot, List.of())
-                    .withReservation(reservedUntilMillis));
-            return new RecoveredState(snapshot, List.of());
+        EpochRecord epochRecord = previous == null
+                ? buildFirstRecord(ownerId)
+                : EpochRecord.buildSuccessor(
+                        store, ownerId, generateAttemptId(), previous.state().journal(), previous.end(), timeMillis);
+        while (epochRecord.snapshot().epoch() <= lastSkippedEpoch) {
+            epochRecord.withLastSkippedEpoch(lastSkippedEpoch).create(store);
+            JournalState skipped = epochRecord.snapshot();
+            epochRecord = EpochRecord.buildSuccessor(
+                    store, ownerId, generateAttemptId(), skipped, EpochEnd.ofStoppedOwner(skipped, 0), timeMillis);
         }
-        RecoveredState state = previous.state();
-        EpochRecord epochRecord = EpochRecord.buildSuccessor(
-                store, ownerId, generateAttemptId(), state.journal(), previous.end(), timeMillis);
+        createRecord(epochRecord.withReservation(reservation.isZero() ? 0 : timeMillis + reservation.toMillis()));
         JournalState snapshot = epochRecord.snapshot();
-        createRecord(epochRecord.withReservation(reservedUntilMillis));
         account.releaseHeadersExcept(snapshot::isLiveLog);
-        return new RecoveredState(snapshot, state.liveLog(), state.logStart());
+        return previous == null
+                ? new RecoveredState(snapshot, List.of())
+                : new RecoveredState(
+                        snapshot, previous.state().liveLog(), previous.state().logStart());
+    }
+
+    private EpochRecord buildFirstRecord(String ownerId) {
+        JournalState snapshot = JournalState.createInitial(store.containerId())
+                .withPlacement(EpochPlacement.HASHED.chooseNext(store, Format.FIRST_EPOCH));
+        return new EpochRecord(ownerId, generateAttemptId(), 0, 0, snapshot, List.of());
     }
 
     private void createRecord(EpochRecord epochRecord) {

@@ -17,6 +17,7 @@ import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import io.epochstore.simulator.StoreRequest.Operation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,6 +33,8 @@ class PurgeTest {
                 ContainerConfig.DEFAULT,
                 /* seedCount= */ 1,
                 cluster -> {
+                    // A slow PUT would be hedged, which adds requests to any operation.
+                    cluster.store.setLatencyModel(_ -> Duration.ofMillis(20));
                     Container container = openPreloadedContainer(cluster, 1_000_000);
                     Writer writer = cluster.createSegment(container, "truck");
                     // Loads the segment's row, as an earlier append would have.

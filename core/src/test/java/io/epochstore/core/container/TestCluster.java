@@ -295,8 +295,12 @@ final class TestCluster {
         store.setFaultInjector(request -> matcher.test(request) ? fault : new StoreFault.None());
     }
 
+    ContainerRuntime getRuntime(String nodeId) {
+        return Objects.requireNonNull(nodes.get(nodeId));
+    }
+
     MemoryBudget getAppendBudget(String nodeId) {
-        return Objects.requireNonNull(nodes.get(nodeId)).getAppendBudget();
+        return getRuntime(nodeId).getAppendBudget();
     }
 
     void clearFaults() {

@@ -7,13 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.BucketBehindException;
+import io.epochstore.simulator.StoreFault;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClaimEvidenceTest {
     private static void assertRefusedWithoutWrites(TakeoverFixture fixture, TakeoverHint evidence, String expectedKey) {
@@ -89,6 +94,53 @@ class ClaimEvidenceTest {
             fixture.deleteObject(TakeoverFixture.getJournalKey(1, 2));
             fixture.deleteObject(TakeoverFixture.getJournalKey(1, 3));
             assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/E1/journal/O2");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void lostLastLogChunkIsRefusedBelowLaterEpochs(int laterEpochCount) {
+        runScenario(8, fixture -> {
+            TestNode owner = fixture.startOwner("owner");
+            owner.appendSerially(5);
+            fixture.deleteObject(TakeoverFixture.getLogKey(1, 4));
+            IntStream.range(0, laterEpochCount)
+                    .forEach(_ -> fixture.startNode("other-cluster").claimReserved(Duration.ZERO));
+
+            assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/E1/log/O4");
+        });
+    }
+
+    @Test
+    void journalThatLacksTwoRecordsIsRefusedBelowALaterEpoch() {
+        runScenario(9, fixture -> {
+            TestNode owner = fixture.startOwner("owner");
+            owner.writeJournalRecords(3);
+            fixture.deleteObject(TakeoverFixture.getJournalKey(1, 2));
+            fixture.deleteObject(TakeoverFixture.getJournalKey(1, 3));
+            fixture.startOwner("other-cluster");
+
+            assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/E1/journal/O2");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"c7/epoch/E1", "c7/epoch/E2"})
+    void wrong404sDoNotVoidTheEvidenceOfAnEarlierEpoch(String hiddenKey) {
+        runScenario(10, fixture -> {
+            UUID attemptId = fixture.startOwner("first").getEvidence().attemptId();
+            fixture.startOwner("second");
+            fixture.startOwner("third");
+            TakeoverHint evidence = hiddenKey.endsWith("E1")
+                    ? new TakeoverHint(1, 0, 0, new UUID(0, 1))
+                    : new TakeoverHint(1, 0, 1, attemptId);
+            var readCount = new AtomicInteger();
+            fixture.store.setFaultInjector(request -> request.key().equals(hiddenKey) && readCount.getAndIncrement() < 4
+                    ? new StoreFault.ReportAbsent()
+                    : new StoreFault.None());
+
+            assertThatThrownBy(() -> fixture.startNode("contender").claim(evidence))
+                    .isInstanceOf(BucketBehindException.class);
         });
     }
 

@@ -9,6 +9,7 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
+import io.epochstore.core.api.ListedEpoch;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -19,6 +20,7 @@ import io.epochstore.protocol.v1.TakeoverReport;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.HandOffResponse;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.EpochPositions;
 import java.time.Duration;
@@ -53,6 +55,9 @@ final class ContainerSupervisor {
     private volatile @Nullable ContainerInstance instance;
     private volatile @Nullable EpochPosition claimedPosition;
     private volatile @Nullable RequestException openFailure;
+
+    /** The latest position of a terminated instance, which the assignment may lack. Confined to the supervising task. */
+    private EpochPosition lastOwnPosition = EpochPosition.getDefaultInstance();
 
     // Guarded by this.
     private boolean running;
@@ -281,6 +286,10 @@ final class ContainerSupervisor {
             }
         }
         Termination termination = scheduler.await(container.getTermination());
+        TakeoverHint position = container.getStatus().hint();
+        if (position.isEvidence()) {
+            getInstance().ifPresent(terminated -> lastOwnPosition = terminated.toPosition(position));
+        }
         instance = null;
         LOG.info("Container {} stopped: {}", containerId, termination.reason());
         listener.onStateChange();
@@ -290,8 +299,8 @@ final class ContainerSupervisor {
     private void takeOver(Container container) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         boolean planned = roles.getRole() == Role.TARGET;
-        TakeoverHint hint = EpochPositions.toHint(
-                roles.getEntry().getHint(), context.coordinator().getView());
+        TakeoverHint hint =
+                EpochPositions.toHint(getLatestPosition(), context.coordinator().getView());
         String description = "takeover";
         Optional<HandoffGrant> grant = Optional.empty();
         if (planned) {
@@ -303,8 +312,10 @@ final class ContainerSupervisor {
             description = "handoff (prefetched at " + handoff.prefetchEnd().toMillis() + " ms, granted at "
                     + handoff.grantEnd().toMillis() + " ms)";
         }
-        ContainerStatus status =
-                scheduler.await(grant.isPresent() ? container.acceptHandoff(grant.get()) : container.open(hint));
+        ContainerStatus status = scheduler.await(
+                grant.isPresent()
+                        ? container.acceptHandoff(grant.get())
+                        : container.open(addListedEpoch(container, hint)));
         long durationMillis = stopwatch.elapsed().toMillis();
         openFailure = null;
         getInstance().ifPresent(current -> claimedPosition = current.toPosition(status.hint()));
@@ -327,6 +338,25 @@ final class ContainerSupervisor {
                 description,
                 durationMillis);
         applyAssignment();
+    }
+
+    private EpochPosition getLatestPosition() {
+        EpochPosition assigned = roles.getEntry().getHint();
+        return lastOwnPosition.getRestoreCount() == getRestoreCount()
+                        && EpochPositions.ORDER.compare(lastOwnPosition, assigned) > 0
+                ? lastOwnPosition
+                : assigned;
+    }
+
+    /** Without evidence, the store may have been restored, and only a listing shows whether its buckets differ in age. */
+    private TakeoverHint addListedEpoch(Container container, TakeoverHint hint) {
+        if (hint.isEvidence()) {
+            return hint;
+        }
+        CompletableFuture<ListedEpoch> listing =
+                context.factory().listHighestEpoch(containerId, /* restoreAccepted= */ getRestoreCount() > 0);
+        Futures.addListener(container.getTermination(), () -> listing.cancel(false));
+        return hint.withListedEpoch(scheduler.await(listing));
     }
 
     private void recordOpenFailure(Throwable cause) {

@@ -21,24 +21,24 @@ import java.util.function.Supplier;
  * Lets the requests to one bucket be abandoned once the others have answered. They would otherwise be retried for as long as
  * that bucket is down. Thread-safe.
  */
-final class CancellableStore extends ForwardingObjectStore {
+public final class CancellableStore extends ForwardingObjectStore {
     private final ContainerStore store;
     private final Scheduler scheduler;
     private final Queue<CompletableFuture<?>> requests = new ConcurrentLinkedQueue<>();
     private volatile boolean cancelled;
 
-    CancellableStore(ContainerStore store, Scheduler scheduler) {
+    public CancellableStore(ContainerStore store, Scheduler scheduler) {
         super(store.objects());
         this.store = store;
         this.scheduler = scheduler;
     }
 
-    ContainerStore toContainerStore() {
+    public ContainerStore toContainerStore() {
         return new ContainerStore(this, store.buckets(), store.clusterId(), store.containerId(), store.rereader());
     }
 
     /** Fails every current and later create and read with {@link CancellationException}. */
-    void cancelRequests() {
+    public void cancelRequests() {
         cancelled = true;
         requests.forEach(request -> request.cancel(false));
     }

@@ -6,7 +6,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.table.Row;
 
 /**
- * An object that a repair keeps from the audit, and whose damage {@code fsck} no longer reports.
+ * An object that a repair or the collector keeps from the audit, and whose damage {@code fsck} no longer reports.
  *
  * @param permanent whether the object fences an owner or numbers an epoch, so that it can never be released
  * @param reason for operators; contains no user text

@@ -18,6 +18,7 @@ import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.recovery.EpochRecord;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Classifies listed keys against one journal version with exactly its tables. Thread-safe.
@@ -35,6 +36,7 @@ public final class KeyClassifier {
             .executor(Runnable::run)
             .maximumSize(MAX_CACHED_EPOCHS)
             .build();
+    private volatile @Nullable Boolean hasDamagedExtents;
 
     public KeyClassifier(ContainerStore store, JournalState journal, MetadataView rows) {
         this.store = store;
@@ -62,7 +64,8 @@ public final class KeyClassifier {
         return rows.isQuarantined(key) ? KeyStatus.QUARANTINED : KeyStatus.UNREFERENCED;
     }
 
-    private KeyStatus classifyIgnoringMarks(ChunkKey key) {
+    /** Returns {@link KeyStatus#UNREFERENCED} also for a marked or quarantined {@code key}. Blocks. */
+    public KeyStatus classifyIgnoringMarks(ChunkKey key) {
         if (key.epoch() > journal.epoch()) {
             return KeyStatus.NEWER_EPOCH;
         }
@@ -75,13 +78,23 @@ public final class KeyClassifier {
             case EpochKey _ -> KeyStatus.PERMANENT;
             case JournalKey slot -> slot.epoch() == journal.epoch() ? KeyStatus.LIVE : classifyDeadSlot(slot);
             case LogKey slot ->
-                journal.isLiveLog(slot) || rows.isReferenced(slot) ? KeyStatus.LIVE : classifyDeadSlot(slot);
+                journal.isLiveLog(slot) || isKeptAsDamaged(slot) ? KeyStatus.LIVE : classifyDeadSlot(slot);
             case TableKey table ->
                 classifyReference(
                         journal.tables().stream().anyMatch(live -> live.key().equals(table)));
             case PackKey pack -> classifyReference(rows.getPack(pack).isPresent());
             case SegmentChunkKey chunk -> classifyReference(rows.isReferenced(chunk));
         };
+    }
+
+    /** Each takeover marks a window of log slots, and few containers have a damaged extent, so one scan replaces their lookups. */
+    private boolean isKeptAsDamaged(LogKey slot) {
+        Boolean anyDamaged = hasDamagedExtents;
+        if (anyDamaged == null) {
+            anyDamaged = rows.scanDamagedExtents().findFirst().isPresent();
+            hasDamagedExtents = anyDamaged;
+        }
+        return anyDamaged && rows.isReferenced(slot);
     }
 
     private static KeyStatus classifyReference(boolean referenced) {

@@ -6,8 +6,10 @@ import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.metadata.Counter;
+import io.epochstore.core.format.metadata.QuarantineRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
+import io.epochstore.core.recovery.LossProof;
 import io.epochstore.core.write.checkpoint.DurableVersion;
 import io.epochstore.core.write.checkpoint.Urgency;
 import io.epochstore.objectstore.ObjectStore;
@@ -16,10 +18,14 @@ import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Backoff;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes durably marked chunks, and then removes their marks. No other code deletes a chunk. Thread-safe.
@@ -30,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <p>After a failure, it records the confirmed deletions and backs off. Marks in an unreachable bucket wait for it.
  */
 public final class Collector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Collector.class);
+
     /** Ends {@link #collectAll} on a container whose appends keep producing garbage. */
     private static final int MAX_FOLLOW_UP_BATCHES = 8;
 
@@ -49,6 +57,7 @@ public final class Collector {
     private final GcSettings settings;
     private final BatchBudget.Job batches;
     private final MaintenanceLoop loop;
+    private final SlotInspector inspector;
     private final AtomicLong collectedCount = new AtomicLong();
     private volatile GarbageBacklog backlog = GarbageBacklog.EMPTY;
 
@@ -72,6 +81,7 @@ public final class Collector {
         this.settings = settings;
         this.batches = budget.new Job();
         this.loop = new MaintenanceLoop("collection", context);
+        this.inspector = new SlotInspector(context);
     }
 
     public void start() {
@@ -194,8 +204,11 @@ public final class Collector {
         confirmMarks(batch.version());
         boolean hasMoreRows = batch.rows().size() == maxRows;
         boolean overdue = backlog.oldestMarkTimeMillis() < context.getTimeMillis() - PROMOTION_AGE.toMillis();
-        DeletionOutcome outcome = (overdue ? RequestClass.PROMOTED : RequestClass.MAINTENANCE)
-                .call(() -> DeletionOutcome.deleteKeys(context, batch.formatKeys()));
+        RequestClass requestClass = overdue ? RequestClass.PROMOTED : RequestClass.MAINTENANCE;
+        SlotInspector.Result inspection = requestClass.call(() -> inspector.inspectKeys(
+                batch.listKeys(), batch.version().journal().epoch()));
+        quarantineProofs(batch, inspection.retainedKeys());
+        DeletionOutcome outcome = requestClass.call(() -> DeletionOutcome.deleteKeys(context, inspection));
         Optional<ObjectStoreException> failure = outcome.failure();
         boolean full =
                 !outcome.isComplete() || hasMoreRows || batch.journalKeys().size() == maxJournalKeys;
@@ -216,6 +229,28 @@ public final class Collector {
             throw failure.get();
         }
         return full ? BatchResult.FULL : BatchResult.LAST;
+    }
+
+    /** Replaces the marks of the keys of {@code proofs} by quarantine rows, from which {@code fsck} reports the loss. */
+    private void quarantineProofs(DeletionBatch batch, Map<ChunkKey, LossProof> proofs) {
+        if (proofs.isEmpty()) {
+            return;
+        }
+        proofs.values().stream()
+                .distinct()
+                .forEach(proof -> LOGGER.error(
+                        "Container {} may have lost acknowledged operations and reused their offsets; run 'epochstore repair': {}",
+                        context.store().containerId(),
+                        proof.toException().getMessage()));
+        DeletionBatch retained =
+                batch.retainKeys(proofs.keySet().stream().map(ChunkKey::format).collect(Collectors.toSet()));
+        loop.commitTransaction(Urgency.IMMEDIATE, transaction -> {
+            retained.removeMarks(transaction);
+            proofs.forEach((key, proof) -> transaction
+                    .rows()
+                    .putQuarantine(new QuarantineRow(
+                            key, /* permanent= */ false, "it follows the lost slot " + proof.lostSlot())));
+        });
     }
 
     /** Writes no record for marks that are already confirmed, so that failing deletions do not fill the journal. */

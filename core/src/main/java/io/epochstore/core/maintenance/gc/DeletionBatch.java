@@ -47,9 +47,8 @@ record DeletionBatch(DurableVersion version, List<ChunkKey> journalKeys, List<Ga
     }
 
     /** Returns each key once, although the audit can mark a chunk that is already marked. */
-    List<String> formatKeys() {
+    List<ChunkKey> listKeys() {
         return Stream.concat(journalKeys.stream(), rows.stream().map(GarbageRow::key))
-                .map(ChunkKey::format)
                 .distinct()
                 .toList();
     }

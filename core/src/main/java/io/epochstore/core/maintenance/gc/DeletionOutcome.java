@@ -16,14 +16,21 @@ import java.util.Set;
 /**
  * The result of the DELETE requests of one batch.
  *
- * @param deletedKeys the keys whose deletion the store confirmed
+ * @param deletedKeys the keys whose deletion or absence the store confirmed
  * @param failure retryable if that of any key is
  */
 record DeletionOutcome(Set<String> deletedKeys, Optional<ObjectStoreException> failure) {
-    /** Submits all of {@code keys} at once, since the store's scheduler sets the pace. Blocks. */
-    static DeletionOutcome deleteKeys(MaintenanceContext context, List<String> keys) {
-        Set<String> deletedKeys = new HashSet<>();
+    /** Submits all deletable keys at once, since the store's scheduler sets the pace. Blocks. */
+    static DeletionOutcome deleteKeys(MaintenanceContext context, SlotInspector.Result inspection) {
+        List<String> keys = inspection.deletableKeys();
+        Set<String> deletedKeys = new HashSet<>(inspection.absentKeys());
         List<DeleteResult.Failure> failures = new ArrayList<>();
+        inspection
+                .unreadKeys()
+                .forEach(key -> failures.add(new DeleteResult.Failure(
+                        key.format(),
+                        ObjectStoreException.Kind.TRANSIENT,
+                        "the slot, or the record of the next epoch, is unreadable")));
         for (DeleteResult result : Parallel.map(
                 context.getScheduler(),
                 "delete",
@@ -40,7 +47,14 @@ record DeletionOutcome(Set<String> deletedKeys, Optional<ObjectStoreException> f
                         .map(first -> new ObjectStoreException(
                                 first.kind(),
                                 "%d of %d deletions failed, first %s: %s"
-                                        .formatted(failures.size(), keys.size(), first.key(), first.message()))));
+                                        .formatted(
+                                                failures.size(),
+                                                keys.size()
+                                                        + inspection
+                                                                .unreadKeys()
+                                                                .size(),
+                                                first.key(),
+                                                first.message()))));
     }
 
     /** Returns whether repeating the batch would delete no further key. */

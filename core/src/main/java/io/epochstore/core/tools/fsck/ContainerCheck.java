@@ -12,6 +12,7 @@ record ContainerCheck(CheckContext context, boolean findsLeaks, Consumer<List<Fs
     boolean runPhases() {
         Findings findings = context.findings();
         if (findings.getPosition().phase() == Phase.METADATA) {
+            new TailCheck(context).verifyEnds();
             var systemCheck = new SystemChunkCheck(context);
             systemCheck.verifyLogPayloads();
             if (!systemCheck.verifyTables() || !systemCheck.verifyEpochRecords()) {

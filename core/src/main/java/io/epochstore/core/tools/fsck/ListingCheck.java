@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -75,11 +76,13 @@ final class ListingCheck {
     }
 
     private void verifyUnreferenced(List<ChunkKey> markedKeys) {
-        classifyKeys(markedKeys.stream().map(ChunkKey::format).toList()).forEach((key, status) -> {
+        classifyKeys(markedKeys, KeyClassifier::classifyIgnoringMarks).forEach((key, status) -> {
             if (status == KeyStatus.LIVE || status == KeyStatus.PERMANENT) {
                 context.findings()
                         .addProblem(
-                                Problem.Type.CORRUPT, key, "it is marked for deletion, but its status is " + status);
+                                Problem.Type.CORRUPT,
+                                key.format(),
+                                "it is marked for deletion, but its status is " + status);
             }
         });
     }
@@ -141,10 +144,14 @@ final class ListingCheck {
     }
 
     private Map<String, KeyStatus> classifyKeys(List<String> keys) {
+        return classifyKeys(keys, KeyClassifier::classifyKey);
+    }
+
+    private <K> Map<K, KeyStatus> classifyKeys(List<K> keys, BiFunction<KeyClassifier, K, KeyStatus> classify) {
         return inspector.runQuery(version -> {
             var classifier = new KeyClassifier(store, version.journal(), version.metadata());
-            Map<String, KeyStatus> statuses = new LinkedHashMap<>();
-            context.mapInParallel(keys, key -> Map.entry(key, classifier.classifyKey(key)))
+            Map<K, KeyStatus> statuses = new LinkedHashMap<>();
+            context.mapInParallel(keys, key -> Map.entry(key, classify.apply(classifier, key)))
                     .forEach(entry -> statuses.put(entry.getKey(), entry.getValue()));
             return statuses;
         });

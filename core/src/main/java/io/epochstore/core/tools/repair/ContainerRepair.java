@@ -168,6 +168,12 @@ final class ContainerRepair {
                 .filter(EpochKey.class::isInstance)
                 .forEach(key -> store.createObject(key, Envelope.encode(store.clusterId(), key, new byte[0])));
         new Takeover(store, context.getEnvironment())
-                .claimRebuilt(OWNER_ID, result.journalEnd(), result.logEnd(), result.snapshot(), result.seals());
+                .claimRebuilt(
+                        OWNER_ID,
+                        result.journalEnd(),
+                        result.logEnd(),
+                        result.repairedLogEnd(),
+                        result.snapshot(),
+                        result.seals());
     }
 }

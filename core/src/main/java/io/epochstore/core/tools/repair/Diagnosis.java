@@ -10,6 +10,8 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.recovery.LossProof;
+import io.epochstore.core.recovery.SupersededEpoch;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
@@ -19,6 +21,7 @@ import io.epochstore.objectstore.CreateResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +35,9 @@ final class Diagnosis {
 
     /** The keys that follow the recovered state. The store cannot show whether they were lost or never written. */
     private final Set<ChunkKey> firstFreeKeys;
+
+    /** The slots at which superseded epochs end, although their owners had committed them. */
+    private final Set<SystemChunkKey> lostEnds = new LinkedHashSet<>();
 
     private final boolean complete;
     private final boolean releasesQuarantine;
@@ -50,8 +56,9 @@ final class Diagnosis {
         }
         boolean reported = options.reportedKeys().stream().anyMatch(key -> key.containerId() == store.containerId());
         firstFreeKeys = reported || !damage.isEmpty() ? findFirstFreeKeys() : Set.of();
+        findLostEnds(options.reportedKeys());
         options.reportedKeys().stream()
-                .filter(firstFreeKeys::contains)
+                .filter(key -> firstFreeKeys.contains(key) || lostEnds.contains(key))
                 .forEach(key -> damage.putIfAbsent(
                         key, new Problem(Problem.Type.MISSING, key.format(), "the operator reported it")));
     }
@@ -82,6 +89,7 @@ final class Diagnosis {
     }
 
     void recordDamage() {
+        lostEnds.forEach(context::addLostEnd);
         damage.forEach((key, problem) -> context.addDamage(
                 problem.type() == Problem.Type.MISSING
                         ? CorruptObjectException.forMissingObject(key, problem.detail())
@@ -94,6 +102,7 @@ final class Diagnosis {
         damage.forEach((key, problem) -> {
             if (problem.type() == Problem.Type.MISSING
                     && key instanceof SystemChunkKey slot
+                    && !lostEnds.contains(slot)
                     && isPermanentSeal(slot)
                     && tryCreateSeal(slot)) {
                 solved.add(problem);
@@ -101,6 +110,26 @@ final class Diagnosis {
         });
         damage.values().removeAll(solved);
         return solved;
+    }
+
+    private void findLostEnds(List<ChunkKey> reportedKeys) {
+        damage.keySet().stream()
+                .flatMap(key -> LossProof.asSlot(key).stream())
+                .filter(this::isPermanentSeal)
+                .filter(end -> LossProof.findFirst(store, end, LossProof.listSlotsAbove(store, end))
+                        .isPresent())
+                .forEach(lostEnds::add);
+        for (ChunkKey key : reportedKeys) {
+            if (key instanceof LogKey slot
+                    && slot.containerId() == store.containerId()
+                    && !damage.containsKey(slot)
+                    && store.isSuperseded(slot.epoch())
+                    && SupersededEpoch.read(store, slot.epoch())
+                            .filter(epoch -> epoch.isRepairableLogEnd(slot, JournalSalvage.findLatestEpoch(context)))
+                            .isPresent()) {
+                lostEnds.add(slot);
+            }
+        }
     }
 
     private boolean isPermanentSeal(SystemChunkKey key) {

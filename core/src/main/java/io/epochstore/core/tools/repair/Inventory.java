@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +33,7 @@ final class Inventory {
     private final Map<ChunkKey, Long> systemChunkSizes = new LinkedHashMap<>();
     private final NavigableMap<Long, BinaryWriter> encodedKeysBySegment = new TreeMap<>();
     private final Set<ChunkKey> abandonedKeys = ConcurrentHashMap.newKeySet();
+    private final Set<Long> skippedEpochs = ConcurrentHashMap.newKeySet();
     private boolean complete;
 
     Inventory(RepairContext context, long latestEpoch) {
@@ -56,9 +58,9 @@ final class Inventory {
         return complete;
     }
 
-    /** Returns whether an epoch record marks {@code key}. A fenced owner can create such a chunk after its collection. */
+    /** Returns whether an epoch record marks {@code key} or skips its epoch. A fenced owner can create such a chunk after its collection. */
     boolean isAbandoned(ChunkKey key) {
-        return abandonedKeys.contains(key);
+        return abandonedKeys.contains(key) || skippedEpochs.contains(key.epoch());
     }
 
     /** Thread-safe. */
@@ -101,7 +103,9 @@ final class Inventory {
     private void listEpoch(long epoch) {
         context.listKeys(ChunkKey.formatEpochPrefix(context.getContainerId(), epoch), this::addKey);
         try {
-            EpochRecord.read(context.getStore(), epoch).stream()
+            Optional<EpochRecord> stored = EpochRecord.read(context.getStore(), epoch);
+            stored.filter(EpochRecord::isSkipped).ifPresent(_ -> skippedEpochs.add(epoch));
+            stored.stream()
                     .flatMap(epochRecord -> epochRecord.snapshot().garbage().stream())
                     .filter(range -> !(range.firstKey() instanceof JournalKey || range.firstKey() instanceof LogKey))
                     .flatMap(GarbageRange::streamKeys)

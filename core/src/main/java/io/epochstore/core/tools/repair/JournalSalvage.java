@@ -55,6 +55,7 @@ final class JournalSalvage {
 
     private boolean inheritedLogExact = true;
     private boolean logStartExact = true;
+    private long collectedLogEnd;
 
     /** Blocks. Afterwards the owner of {@code epoch} can mark nothing more. */
     JournalSalvage(RepairContext context, long epoch) {
@@ -100,6 +101,11 @@ final class JournalSalvage {
     /** Returns the slot of the first permanent seal. */
     long getEndOffset() {
         return endOffset;
+    }
+
+    /** Returns a slot below which the log of the epoch is known to be checkpointed, even if by a lost record. */
+    long getCheckpointedLogEnd() {
+        return Math.max(state.logStart(), collectedLogEnd);
     }
 
     /** Returns a lost record that the replay needed. */
@@ -224,8 +230,10 @@ final class JournalSalvage {
             }
             case JournalEdit.RemoveGarbage(ChunkKey firstKey, long count) -> {
                 // A checkpoint also removes the mark of a damaged log chunk that it keeps.
-                if (!(firstKey instanceof LogKey)) {
+                if (!(firstKey instanceof LogKey slot)) {
                     removedRanges.add(new GarbageRange(firstKey, count, 0, timeMillis));
+                } else if (firstKey.epoch() == epoch) {
+                    collectedLogEnd = Math.max(collectedLogEnd, slot.offset() + count);
                 }
                 tryApplyEdit(edit, timeMillis);
             }

@@ -9,6 +9,7 @@ import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.state.segment.CommitTimeBound;
 import io.epochstore.core.state.segment.LiveChunk;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ final class LogReplay {
     private final List<StoredLogHeader> replayedHeaders = new ArrayList<>();
     private long nextSerial;
     private long lastCommitTimeMillis;
+    private long replayedEnd;
+    private boolean endsWithLoss;
 
     LogReplay(RepairContext context, SegmentDrafts segments, WriterDrafts writers, MetadataBatch output) {
         this.context = context;
@@ -35,14 +38,15 @@ final class LogReplay {
         this.output = output;
     }
 
-    void replayLog(LogSalvage log, SurvivingRows rows) {
+    void replayLog(LogSalvage log, SurvivingRows rows, long checkpointedEnd) {
+        replayedEnd = Math.max(checkpointedEnd, log.getSlots().getProvenOffset());
         nextSerial = rows.getNextSerial();
         lastCommitTimeMillis = rows.getLastCommitTimeMillis();
         boolean mayBeUncommitted = false;
         for (LogSalvage.Entry entry : log.selectReplaySuffix(lastCommitTimeMillis)) {
             switch (entry) {
-                case LogSalvage.Lost(SystemChunkKey key) -> addLostChunk(key);
-                case LogSalvage.Vacant(SystemChunkKey key, boolean committed) when committed -> addLostChunk(key);
+                case LogSalvage.Lost(SystemChunkKey key) -> addLostLiveChunk(key);
+                case LogSalvage.Vacant(SystemChunkKey key, boolean committed) when committed -> addLostLiveChunk(key);
                 case LogSalvage.Vacant _ -> mayBeUncommitted = true;
                 case LogSalvage.Intact chunk -> {
                     if (!uncommittedKeys.isEmpty()
@@ -51,10 +55,17 @@ final class LogReplay {
                         uncommittedKeys.add(chunk.header().key());
                     } else {
                         replayChunk(chunk);
+                        endsWithLoss = false;
+                        if (log.getSlots()
+                                .listCopies(replayedEnd)
+                                .contains(chunk.header().key())) {
+                            replayedEnd++;
+                        }
                     }
                 }
             }
         }
+        context.getLostEnds().forEach(this::addLostChunk);
         addSuspectIntervals();
     }
 
@@ -70,6 +81,11 @@ final class LogReplay {
         }
     }
 
+    /** Returns the {@link EpochRecord#repairedLogEnd}. After a loss at the end, all segments are sealed. */
+    long getAccountedEnd() {
+        return endsWithLoss ? EpochRecord.ALL_SLOTS : replayedEnd;
+    }
+
     /** Returns the chunks that depend on a slot that no checkpoint covers and that was never written. */
     List<LogKey> getUncommittedKeys() {
         return uncommittedKeys;
@@ -83,8 +99,13 @@ final class LogReplay {
         return lastCommitTimeMillis;
     }
 
-    private void addLostChunk(SystemChunkKey key) {
+    private void addLostLiveChunk(SystemChunkKey key) {
         context.addDamage(CorruptObjectException.forMissingObject(key, "it is in the live log"));
+        addLostChunk(key);
+    }
+
+    private void addLostChunk(SystemChunkKey key) {
+        endsWithLoss = true;
         segments.addLostLogChunk(key);
         writers.addLostLogChunk();
     }

@@ -43,7 +43,12 @@ final class Rebuild {
 
     /** What {@link Takeover#claimRebuilt} commits. */
     record Result(
-            long journalEnd, long logEnd, JournalState snapshot, List<SystemChunkKey> seals, RepairReport report) {}
+            long journalEnd,
+            long logEnd,
+            long repairedLogEnd,
+            JournalState snapshot,
+            List<SystemChunkKey> seals,
+            RepairReport report) {}
 
     private final RepairContext context;
     private final RepairOptions options;
@@ -76,7 +81,7 @@ final class Rebuild {
         segments = new SegmentDrafts(tables);
         rows = new SurvivingRows(tables, codec, segments, writers, output);
         replay = new LogReplay(context, segments, writers, output);
-        replay.replayLog(log, rows);
+        replay.replayLog(log, rows, journal.getCheckpointedLogEnd());
         segments.deleteSupersededSegments();
         disposal = new Disposal(context, journal, tables, rows, inventory);
     }
@@ -116,6 +121,7 @@ final class Rebuild {
         return new Result(
                 journal.getEndOffset(),
                 log.getEndOffset(),
+                replay.getAccountedEnd(),
                 snapshot,
                 SlotDisposal.listPermanentSeals(journal, log),
                 buildReport(extents.getLosses(), quarantined, released));

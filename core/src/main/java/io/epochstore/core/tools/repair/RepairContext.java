@@ -5,6 +5,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.runtime.Environment;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -32,6 +34,8 @@ final class RepairContext {
     private final RepairProgress progress;
     private final Predicate<String> routesToContainer;
     private final Map<ChunkKey, CorruptObjectException> damage = new ConcurrentHashMap<>();
+
+    private final List<SystemChunkKey> lostEnds = new CopyOnWriteArrayList<>();
 
     /** Each object gets the full time of rereads once, however many of its parts are read. */
     private final Set<String> confirmedKeys = ConcurrentHashMap.newKeySet();
@@ -83,6 +87,15 @@ final class RepairContext {
     /** Records {@code failure}, or throws it if it names no single object, since no repair can then isolate it. */
     void addDamage(CorruptObjectException failure) {
         damage.putIfAbsent(ChunkKey.parse(failure.getKey()).orElseThrow(() -> failure), failure);
+    }
+
+    /** Records that the owner of a superseded epoch had committed {@code end}, at which its successor ends the slots. */
+    void addLostEnd(SystemChunkKey end) {
+        lostEnds.add(end);
+    }
+
+    List<SystemChunkKey> getLostEnds() {
+        return lostEnds;
     }
 
     /** Shortens the rereads of {@code key}, whose damage a check has confirmed. */

@@ -93,6 +93,10 @@ final class RepairCluster {
 
     /** Starts a node that has begun to open the container. */
     Node startNode() {
+        return startNode(TakeoverHint.NONE);
+    }
+
+    Node startNode(TakeoverHint hint) {
         SimulatedProcess process = simulation.startProcess("node-" + processCount++);
         var allocator = new TrackingAllocator();
         Container container = new ContainerRuntime(
@@ -103,7 +107,7 @@ final class RepairCluster {
                         process.getName(),
                         config)
                 .createContainer(CONTAINER_ID);
-        var _ = container.open(TakeoverHint.NONE);
+        var _ = container.open(hint);
         return new Node(process, container);
     }
 

@@ -1,0 +1,165 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.CONTAINER_ID;
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.HandoffOffer;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.simulator.StoreRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The format bucket is restored from a copy that is older than those of the added buckets. */
+class RestoreTest {
+    private static final BucketLayout LAYOUT = BucketLayout.of(1);
+
+    /** Restores the format bucket to epoch 1, after {@code discardedEpochCount} later epochs, of which the last left a log. */
+    private static TestCluster.Writer discardEpochs(TestCluster cluster, int discardedEpochCount) {
+        Container owner = cluster.openContainer("original");
+        TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+        cluster.append(owner, writer.newAppend(1, "restored;"));
+        cluster.await(owner.collectNow());
+        Map<String, byte[]> formatBucket = Maps.filterKeys(cluster.getObjects(), key -> LAYOUT.locate(key) == 0);
+        Map<String, byte[]> backup = Map.copyOf(formatBucket);
+        for (int count = 0; count < discardedEpochCount; count++) {
+            // A handoff leaves no seal, so these epochs have no key in the log buckets.
+            Container target = cluster.createContainer("original", CONTAINER_ID);
+            HandoffOffer offer =
+                    cluster.await(target.createOffer(owner.getStatus().epoch()));
+            cluster.await(
+                    target.acceptHandoff(cluster.await(owner.handOffTo(offer)).orElseThrow()));
+            owner = target;
+        }
+        for (int sequence = 2; sequence <= 5; sequence++) {
+            cluster.append(owner, writer.newAppend(sequence, "old;"));
+            if (sequence == 3) {
+                cluster.await(owner.collectNow());
+            }
+        }
+        cluster.await(owner.handOff());
+        cluster.sleepMillis(1000);
+        formatBucket.clear();
+        formatBucket.putAll(backup);
+        return writer;
+    }
+
+    private static Container startWithoutEvidence(TestCluster cluster, boolean restoreAccepted) {
+        Container container = cluster.createContainer("restored", CONTAINER_ID);
+        // The simulated node loads its bucket record in the background.
+        cluster.sleepMillis(1000);
+        var _ = cluster.getRuntime("restored")
+                .listHighestEpoch(CONTAINER_ID, restoreAccepted)
+                .thenCompose(listed -> container.open(TakeoverHint.NONE.withListedEpoch(listed)));
+        return container;
+    }
+
+    private static void assertOnlyNewAppendsFollow(
+            TestCluster cluster, Container container, TestCluster.Writer writer) {
+        for (int sequence = 2; sequence <= 3; sequence++) {
+            cluster.append(container, writer.newAppend(sequence, "new;"));
+        }
+        Container successor = cluster.openContainer("successor");
+        assertThat(cluster.readAll(successor, writer)).isEqualTo("restored;new;new;");
+        container.close();
+        cluster.await(successor.auditNow(Format.FIRST_EPOCH));
+        assertThat(cluster.runFsck().problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "3, 1", "1, 12"})
+    void acceptedRestoreSkipsTheDiscardedEpochs(int logBucketCount, int discardedEpochCount) {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, logBucketCount);
+            TestCluster.Writer writer = discardEpochs(cluster, discardedEpochCount);
+
+            assertOnlyNewAppendsFollow(cluster, startWithoutEvidence(cluster, /* restoreAccepted= */ true), writer);
+        });
+    }
+
+    @Test
+    void restoreThatIsNotAcceptedWritesNothing() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 1);
+            TestCluster.Writer writer = discardEpochs(cluster, 2);
+            Set<String> storedKeys = Set.copyOf(cluster.getObjects().keySet());
+
+            Container container = startWithoutEvidence(cluster, /* restoreAccepted= */ false);
+
+            assertThat(cluster.assertFailure(ErrorCode.DATA_CORRUPTED, container.getSegmentInfo(writer.segmentId())))
+                    .hasMessageContainingAll("c3/epoch/E2", "the bucket is behind");
+            assertThat(cluster.getObjects().keySet()).isEqualTo(storedKeys);
+        });
+    }
+
+    @Test
+    void takeoverWithoutAListingContinuesInterruptedSkipping() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 1);
+            TestCluster.Writer writer = discardEpochs(cluster, 3);
+            for (String heldKey : List.of("epoch/E3", "epoch/E5")) {
+                var _ = cluster.holdCreates("restored", heldKey);
+                Container interrupted = startWithoutEvidence(cluster, /* restoreAccepted= */ true);
+                cluster.sleepMillis(10_000);
+                interrupted.close();
+                assertThat(cluster.runFsck().problems()).allMatch(problem -> problem.type() == Problem.Type.LEAKED);
+            }
+
+            assertOnlyNewAppendsFollow(cluster, cluster.openContainer("next"), writer);
+        });
+    }
+
+    @Test
+    void acceptedRestoreWaitsForAnUnreachableLogBucket() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            TestCluster.Writer writer = discardEpochs(cluster, 1);
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/E2/") && LAYOUT.locate(key) != 3);
+            buckets.loseBucket(3);
+            Container container = startWithoutEvidence(cluster, /* restoreAccepted= */ true);
+
+            assertThat(cluster.await(cluster.getRuntime("restored")
+                                    .listHighestEpoch(CONTAINER_ID, /* restoreAccepted= */ false))
+                            .epoch())
+                    .isEqualTo(1);
+            cluster.sleepMillis(20_000);
+            buckets.restoreBucket();
+
+            assertThat(cluster.readAll(container, writer)).isEqualTo("restored;");
+            assertThat(container.getStatus().epoch()).isEqualTo(3);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 100", "false, 9"})
+    void listingFindsAnEpochBehindManyPagesOfChunks(boolean restoreAccepted, long discardedEpoch) {
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            cluster.useBuckets(2, 0);
+            cluster.openContainer("node").close();
+            LongStream.range(0, 5000)
+                    .forEach(offset ->
+                            cluster.getObjects().put(new PackKey(CONTAINER_ID, 1, offset).format(), new byte[1]));
+            cluster.getObjects().put(new LogKey(CONTAINER_ID, discardedEpoch, 7, 1).format(), new byte[1]);
+
+            assertThat(cluster.await(cluster.getRuntime("node").listHighestEpoch(CONTAINER_ID, restoreAccepted))
+                            .epoch())
+                    .isEqualTo(discardedEpoch);
+            assertThat(cluster.store.getRequestCount(StoreRequest.Operation.LIST))
+                    .isLessThanOrEqualTo(restoreAccepted ? 500 : 50);
+        });
+    }
+}

@@ -1,0 +1,241 @@
+package io.epochstore.core.tools.repair;
+
+import static io.epochstore.core.tools.repair.RepairCluster.runScenario;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.Damage;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.core.tools.inspect.ContainerInspector;
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An owner crashes, and the store loses the last slots of its log or journal, or a run of slots before them. */
+class LostTailTest {
+    /** Ends between two probes of a takeover without a hint, which are 32 slots apart. */
+    private static final int UNDETECTED_RUN_LENGTH = 70;
+
+    private static final int SURVIVOR_COUNT = 3;
+
+    /** What a killed owner has acknowledged: {@code length} appends of one byte, each in its own log chunk. */
+    private record CrashedOwner(
+            long segmentId, int length, TakeoverHint evidence, LogKey logEnd, JournalKey journalEnd) {}
+
+    private static CrashedOwner appendAndCrash(RepairCluster cluster, int length, boolean checkpointsEachAppend) {
+        if (!checkpointsEachAppend) {
+            cluster.store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.CREATE
+                            && request.key().contains("/E1/table/")
+                    ? new StoreFault.Hold(new CompletableFuture<>())
+                    : new StoreFault.None());
+        }
+        RepairCluster.Node owner = cluster.startServingNode();
+        Container container = owner.container();
+        long segmentId = cluster.await(container.createSegment("truck", RetentionPolicy.KEEP_ALL, 0))
+                .segmentId();
+        var writer = new ModelSegment.Writer(new WriterKey(segmentId, new UUID(0, 1)));
+        long generation = cluster.openWriter(container, writer.key).generation();
+        for (int sequence = 1; sequence <= length; sequence++) {
+            cluster.await(RepairCluster.startAppend(container, writer.newAppend(generation, sequence, "x")));
+            if (checkpointsEachAppend) {
+                cluster.await(container.collectNow());
+            }
+        }
+        TakeoverHint evidence = container.getStatus().hint();
+        owner.process().kill();
+        cluster.sleepMillis(1000);
+        ContainerInspector.Version version = cluster.recoverVersion();
+        return new CrashedOwner(segmentId, length, evidence, version.getLogEnd(), version.getJournalEnd());
+    }
+
+    /** Returns the stored keys, in all buckets, of the {@code count} slots before {@code end}. */
+    private static List<String> findKeysBefore(RepairCluster cluster, SystemChunkKey end, int count) {
+        return cluster.getObjects().keySet().stream()
+                .filter(text -> ChunkKey.parse(text).orElseThrow() instanceof SystemChunkKey key
+                        && key.kind() == end.kind()
+                        && key.epoch() == end.epoch()
+                        && key.offset() >= end.offset() - count
+                        && key.offset() < end.offset())
+                .toList();
+    }
+
+    /** Removes {@code lostCount} slots, which {@code survivorCount} slots follow up to {@code end}, and returns the first. */
+    private static SystemChunkKey loseSlots(
+            RepairCluster cluster, SystemChunkKey end, int lostCount, int survivorCount) {
+        SystemChunkKey firstSurvivor = end.withOffset(end.offset() - survivorCount);
+        findKeysBefore(cluster, firstSurvivor, lostCount).forEach(cluster.getObjects()::remove);
+        return end.withOffset(firstSurvivor.offset() - lostCount);
+    }
+
+    private static void assertTakeoverReports(RepairCluster cluster, TakeoverHint hint, ChunkKey expectedKey) {
+        RepairCluster.Node node = cluster.startNode(hint);
+        cluster.waitForState(node, ContainerStatus.State.DAMAGED);
+        assertThat(node.container().getStatus().damage().objects())
+                .extracting(Damage.DamagedObject::key)
+                .containsExactly(expectedKey.format());
+        node.process().kill();
+    }
+
+    private static void assertFsckReports(RepairCluster cluster, ChunkKey expectedKey) {
+        assertThat(cluster.runFsck().problems())
+                .filteredOn(problem -> problem.type() == Problem.Type.MISSING)
+                .extracting(Problem::subject)
+                .contains(expectedKey.format());
+    }
+
+    private static void assertSegmentIsSealed(RepairCluster cluster, TakeoverHint hint, long segmentId) {
+        assertThat(cluster.await(cluster.startNode(hint).container().getSegmentInfo(segmentId))
+                        .sealed())
+                .isTrue();
+    }
+
+    private static List<RepairReport> runRepair(
+            RepairCluster cluster, List<ChunkKey> reportedKeys, boolean releaseQuarantine) {
+        return cluster.await(
+                cluster.startRepair(cluster.createOptions(reportedKeys, /* dryRun= */ false, releaseQuarantine))
+                        .reports());
+    }
+
+    @Test
+    void repairOfAnotherObjectLeavesTheEvidenceInEffect() {
+        runScenario(0, cluster -> {
+            CrashedOwner owner = appendAndCrash(cluster, 5, /* checkpointsEachAppend= */ false);
+            SystemChunkKey firstLost = loseSlots(cluster, owner.logEnd(), 3, 0);
+            for (String key : findKeysBefore(cluster, firstLost, 1)) {
+                byte[] chunk = requireNonNull(cluster.getObjects().get(key));
+                chunk[chunk.length - 1] ^= 1;
+            }
+
+            assertThat(cluster.runRepair()).isNotEmpty();
+            assertTakeoverReports(cluster, owner.evidence(), firstLost);
+
+            assertThat(runRepair(cluster, List.of(firstLost), /* releaseQuarantine= */ false))
+                    .hasSize(1);
+            assertThat(runRepair(cluster, List.of(firstLost), /* releaseQuarantine= */ false))
+                    .isEmpty();
+            assertSegmentIsSealed(cluster, owner.evidence(), owner.segmentId());
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    @Test
+    void repairOfTheFirstOfSeveralLostChunksSatisfiesTheEvidence() {
+        runScenario(0, cluster -> {
+            CrashedOwner owner = appendAndCrash(cluster, 5, /* checkpointsEachAppend= */ false);
+
+            runRepair(cluster, List.of(loseSlots(cluster, owner.logEnd(), 3, 0)), /* releaseQuarantine= */ false);
+
+            assertSegmentIsSealed(cluster, owner.evidence(), owner.segmentId());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {25, 28, 31})
+    void runOfLostLogSlotsWithinTheWindowStopsTheTakeover(int lostCount) {
+        runScenario(0, cluster -> {
+            CrashedOwner owner = appendAndCrash(cluster, lostCount + 1, /* checkpointsEachAppend= */ false);
+            SystemChunkKey firstLost = loseSlots(cluster, owner.logEnd(), lostCount, 1);
+
+            assertTakeoverReports(cluster, new TakeoverHint(1, 0, firstLost.offset()), firstLost);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairBeforeATakeoverFindsALongRunOfLostSlots(boolean inJournal) {
+        runScenario(0, cluster -> {
+            CrashedOwner owner = appendAndCrash(cluster, UNDETECTED_RUN_LENGTH + SURVIVOR_COUNT, inJournal);
+            assertFsckReports(cluster, loseUndetectedRun(cluster, owner, inJournal));
+
+            cluster.runRepair();
+
+            Container container = cluster.startServingNode().container();
+            assertThat(cluster.await(container.getSegmentInfo(owner.segmentId()))
+                            .length())
+                    .isEqualTo(owner.length());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slotsThatProveALossAreKeptAndReportedUntilARepair(boolean inJournal) {
+        runScenario(0, cluster -> {
+            CrashedOwner owner = appendAndCrash(cluster, UNDETECTED_RUN_LENGTH + SURVIVOR_COUNT, inJournal);
+            SystemChunkKey firstLost = loseUndetectedRun(cluster, owner, inJournal);
+            List<String> survivors =
+                    findKeysBefore(cluster, firstLost.withOffset(firstLost.offset() + owner.length()), SURVIVOR_COUNT);
+            assertThat(survivors).hasSizeGreaterThanOrEqualTo(SURVIVOR_COUNT);
+
+            for (int takeover = 0; takeover < 3; takeover++) {
+                RepairCluster.Node node = cluster.startServingNode();
+                assertFsckReports(cluster, firstLost);
+                cluster.await(node.container().auditNow(Format.FIRST_EPOCH));
+                node.process().kill();
+            }
+            assertFsckReports(cluster, firstLost);
+            assertThat(cluster.runRepair()).singleElement().matches(RepairReport::segmentsMayBeMissing);
+            assertThat(cluster.runFsck().problems()).isEmpty();
+            assertThat(cluster.getObjects().keySet()).containsAll(survivors);
+
+            runRepair(cluster, List.of(), /* releaseQuarantine= */ true);
+            cluster.await(cluster.startServingNode().container().collectNow());
+            assertThat(cluster.getObjects().keySet()).doesNotContainAnyElementsOf(survivors);
+        });
+    }
+
+    /** Leaves slots 0 and 1, and {@link #SURVIVOR_COUNT} slots after the run. */
+    private static SystemChunkKey loseUndetectedRun(RepairCluster cluster, CrashedOwner owner, boolean inJournal) {
+        SystemChunkKey end = inJournal ? owner.journalEnd() : owner.logEnd();
+        SystemChunkKey survivorEnd = loseSlots(cluster, end, (int) end.offset() - 2 - owner.length(), 0);
+        return loseSlots(cluster, survivorEnd, UNDETECTED_RUN_LENGTH, SURVIVOR_COUNT);
+    }
+
+    @Test
+    void offsetOfAnUnreportedLastLogChunkIsNotReused() {
+        runScenario(0, cluster -> {
+            CrashedOwner owner = appendAndCrash(cluster, 2, /* checkpointsEachAppend= */ false);
+            loseSlots(cluster, owner.logEnd(), 1, 0);
+            boolean reusesOffsets = reusesOffsets(cluster, owner);
+
+            KnownBug.expectFailure(
+                    "bug-lost-last-log-chunk", () -> assertThat(reusesOffsets).isFalse());
+        });
+    }
+
+    @Test
+    void offsetsOfALongRunOfUnreportedLogChunksAreNotReused() {
+        runScenario(0, cluster -> {
+            CrashedOwner owner =
+                    appendAndCrash(cluster, UNDETECTED_RUN_LENGTH + SURVIVOR_COUNT, /* checkpointsEachAppend= */ false);
+            loseUndetectedRun(cluster, owner, /* inJournal= */ false);
+            boolean reusesOffsets = reusesOffsets(cluster, owner);
+
+            KnownBug.expectFailure(
+                    "bug-lost-run-of-slots", () -> assertThat(reusesOffsets).isFalse());
+        });
+    }
+
+    /** Returns whether a new owner would accept an append below the acknowledged length. */
+    private static boolean reusesOffsets(RepairCluster cluster, CrashedOwner owner) {
+        return cluster.await(cluster.startNode()
+                .container()
+                .getSegmentInfo(owner.segmentId())
+                .handle((info, failure) -> failure == null && !info.sealed() && info.length() < owner.length()));
+    }
+}

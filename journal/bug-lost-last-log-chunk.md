@@ -1,0 +1,16 @@
+# The offsets of a lost last log chunk are reused (open)
+
+**Found by** a model's review of damage handling, and reproduced by an independent model tester.
+
+**Symptom.** With one log copy, the owner crashes and the store loses its last chunk. The successor assigns those offsets again.
+
+**Proof that one write cannot suffice.** In history A, the owner crashes before it sends slot `n`. In history B, it stores and acknowledges `n`, crashes before any
+further message, and the store loses `n`. The store, ZooKeeper and all other nodes are then identical, and the client need never return. The successor must accept appends in A,
+at the segment's length, since segments have no gaps. It therefore does the same in B. A read before the acknowledgement leaves no trace, so only a second synchronous
+write distinguishes the histories, and only a second copy keeps the bytes. Three log buckets are that write.
+
+**What the proof leaves possible.** It holds only if no surviving process knows of `n`. The controller already passes its latest report to a new owner.
+A node that reopened its own container, however, used only ZooKeeper's position, which can be 5 s old. It now also uses the position at which its instance
+stopped (`ContainerSupervisor`), at no cost; that change has no test of its own. Evidence now also [survives later epochs](bug-evidence-below-later-epoch.md).
+
+**Test.** `LostTailTest.offsetOfAnUnreportedLastLogChunkIsNotReused`, an expected failure.
