@@ -97,6 +97,18 @@ class CommandEndToEndTest {
     }
 
     @Test
+    void readWithoutAnOffsetSkipsBytesThatAreTruncatedAfterItsLookup() throws Exception {
+        long segmentId = cluster.client().getSegmentInfo(name).join().segmentId();
+        try (var interceptor = new InterceptingNode(
+                getOwnerAddress(),
+                () -> cluster.client().truncateSegment(segmentId, 4).join())) {
+            assertThat(runMain(new byte[0], "segment", "read", name, "--server", interceptor.getAddress())
+                            .getText())
+                    .isEqualTo("456789");
+        }
+    }
+
+    @Test
     void delayedAppendOfFailedUploadDoesNotFollowItsContinuation() throws Exception {
         byte[] input = "abc".getBytes(UTF_8);
         try (var interceptor = new InterceptingNode(getOwnerAddress(), () -> {})) {

@@ -22,10 +22,10 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 
 /** A local cluster of real processes in which every container serves, and a client of it. */
-record RunningCluster(LocalCluster processes, EpochstoreClient client) implements AutoCloseable {
+public record RunningCluster(LocalCluster processes, EpochstoreClient client) implements AutoCloseable {
     static final int CONTAINER_COUNT = 4;
 
-    static RunningCluster start(Path directory, int nodeCount) throws InterruptedException {
+    public static RunningCluster start(Path directory, int nodeCount) throws InterruptedException {
         LocalCluster processes = LocalCluster.start(
                 ClusterSpec.of(directory, new StoreSpec.Emulated("none", false), nodeCount, CONTAINER_COUNT));
         var cluster = new RunningCluster(

@@ -58,8 +58,11 @@ final class PendingAppend {
         }
     }
 
+    /** Each acknowledgement of new bytes of the writer restarts the timeout. */
     boolean hasTimedOut(long timeoutNanos, long nowNanos) {
-        return timeoutStarted && nowNanos - timeoutStartNanos > timeoutNanos;
+        return timeoutStarted
+                && nowNanos - timeoutStartNanos > timeoutNanos
+                && nowNanos - writer.getLastProgressNanos() > timeoutNanos;
     }
 
     boolean isResolved() {

@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Multiplexes all subscriptions over one stream per node. Confined to the event loop. */
+/** Multiplexes all subscriptions over one stream per node, and opens another when that is full. Confined to the event loop. */
 final class SubscriptionStreams {
     private final CallDispatcher dispatcher;
     private final int windowBytes;
@@ -49,7 +50,8 @@ final class SubscriptionStreams {
     }
 
     NodeStream getStream(String address) {
-        return streams.computeIfAbsent(address, NodeStream::new);
+        return streams.compute(
+                address, (key, stream) -> stream == null || stream.isFull() ? new NodeStream(key) : stream);
     }
 
     /** The stream to one node. It ends with its last subscription. */
@@ -68,6 +70,11 @@ final class SubscriptionStreams {
                     SegmentServiceGrpc.getSubscribeMethod(),
                     this);
             call.requestAllResponses();
+        }
+
+        /** A node applies the starts of a request before its cancellations, so room for one batch stays free. */
+        private boolean isFull() {
+            return subscriptions.size() >= ProtocolLimits.MAX_STREAM_SUBSCRIPTIONS - ProtocolLimits.MAX_BATCH_ITEMS;
         }
 
         /** Starts a subscription and returns its id. */
@@ -110,7 +117,9 @@ final class SubscriptionStreams {
                 payloadIndex += event.getLength();
                 TailSubscription subscription = subscriptions.get(event.getSubscriptionId());
                 if (subscription != null) {
-                    subscription.onEvent(event, data);
+                    // A slice retains the whole response for as long as its listener is behind.
+                    boolean minorPart = data.size() < response.getPayload().size() / 2;
+                    subscription.onEvent(event, minorPart ? UnsafeByteOperations.unsafeWrap(data.toByteArray()) : data);
                 }
             }
         }

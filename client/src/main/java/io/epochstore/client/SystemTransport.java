@@ -69,7 +69,7 @@ final class SystemTransport implements NodeTransport {
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
-        Future<?> scheduled = loop.schedule(task, TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+        Future<?> scheduled = loop.schedule(task, toDelayNanos(delay), TimeUnit.NANOSECONDS);
         return () -> scheduled.cancel(false);
     }
 
@@ -107,6 +107,11 @@ final class SystemTransport implements NodeTransport {
     public void close() {
         channels.close();
         sockets.close();
+    }
+
+    /** The executor of Java 17 compares tasks by the difference of their times, which a longer delay overflows. */
+    static long toDelayNanos(Duration delay) {
+        return Math.min(TimeUnit.NANOSECONDS.convert(delay), Long.MAX_VALUE / 2);
     }
 
     private static Thread createDaemonThread(Runnable task, String name) {

@@ -55,6 +55,7 @@ final class WriterSession {
     private boolean bulkWriter;
     private long windowBytes;
     private long acknowledgedSequence;
+    private long lastProgressNanos;
 
     /** Whether the pipeline lists this writer as active. */
     private boolean active;
@@ -88,6 +89,7 @@ final class WriterSession {
         this.generation = opened.getGeneration();
         this.lastSequenceAtOpen = opened.getLastSequence();
         this.acknowledgedSequence = firstSequence - 1;
+        this.lastProgressNanos = pipeline.getLoop().nanoTime();
         this.deliveringSequence = firstSequence - 1;
         this.deliveredSequence = firstSequence - 1;
     }
@@ -203,6 +205,11 @@ final class WriterSession {
         queue.addAppend(append);
     }
 
+    /** Returns the time of the latest acknowledgement of new bytes, or else of the opening. */
+    long getLastProgressNanos() {
+        return lastProgressNanos;
+    }
+
     /** Returns whether every earlier append of this writer is acknowledged. */
     boolean isOldest(PendingAppend append) {
         return append.sequence == acknowledgedSequence + 1;
@@ -229,6 +236,9 @@ final class WriterSession {
         PendingAppend append = window.remove();
         windowBytes -= append.sizeBytes;
         acknowledgedSequence = append.sequence;
+        if (append.sequence > lastSequenceAtOpen) {
+            lastProgressNanos = pipeline.getLoop().nanoTime();
+        }
         firstAttemptNanos = null;
         resolveAppend(append, () -> {
             startDelivery(append.sequence);

@@ -213,6 +213,9 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         var callbacks = List.of(
                 first.thenRun(writer::flush),
                 first.thenRun(second::join),
+                first.thenRun(() -> first.thenCompose(result -> second)
+                        .thenApply(AppendResult::offset)
+                        .join()),
                 first.thenRun(
                         client.subscribe(SEGMENT_ID, 0, (offset, data) -> {}).getCompletion()::join),
                 first.thenRun(() -> client.truncateSegment(SEGMENT_ID, 0).join()));

@@ -52,6 +52,26 @@ class CongestionTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void acknowledgementRestartsTimeoutOfLaterAppends() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var results = submitAppends(writer, 2);
+        var sent = nodeA.takeAppends(2);
+        long beforeAcknowledgementNanos = System.nanoTime();
+        sent.get(0).acknowledge(0);
+        results.get(0).join();
+
+        AppendPipeline pipeline = client.getAppendPipeline();
+        CompletableFuture.runAsync(
+                        () -> pipeline.getQueue(0, Connection.APPEND_INDEX)
+                                .expireAppends(Duration.ZERO, beforeAcknowledgementNanos),
+                        pipeline.getLoop())
+                .join();
+        sent.get(1).acknowledge(9);
+
+        assertThat(results.get(1).join().offset()).isEqualTo(9);
+    }
+
+    @Test
     void timeoutResendsNoAppendOfOtherWriter() throws Exception {
         SegmentWriter laterWriter = openWriter(nodeA, SEGMENT_ID);
         var expired = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);

@@ -3,6 +3,7 @@ package io.epochstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ListSegmentsResponse;
@@ -11,7 +12,9 @@ import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionEvent;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -115,6 +118,45 @@ class SegmentReadTest extends ScriptedClusterFixture {
                 .isEqualTo(9);
         subscription.close();
         assertThat(subscription.getCompletion().join()).isEqualTo(5);
+    }
+
+    @Test
+    void smallEventDoesNotRetainItsResponse() throws Exception {
+        var delivered = new CompletableFuture<ByteString>();
+        try (Subscription subscription = client.subscribe(SEGMENT_ID, 0, (offset, data) -> delivered.complete(data))) {
+            var start = nodeA.subscribes.take();
+            long subscriptionId = start.request().getStarts(0).getSubscriptionId();
+            start.respond(SubscribeResponse.newBuilder()
+                    .addEvents(SubscriptionEvent.newBuilder()
+                            .setSubscriptionId(subscriptionId)
+                            .setLength(10))
+                    .addEvents(SubscriptionEvent.newBuilder()
+                            .setSubscriptionId(subscriptionId + 1)
+                            .setLength(1000))
+                    .setPayload(ByteString.copyFrom(new byte[1010]))
+                    .build());
+
+            // A slice has a class of its own.
+            assertThat(delivered.join()).hasSameClassAs(ByteString.copyFrom(new byte[10]));
+        }
+    }
+
+    @Test
+    void subscriptionsAboveTheLimitOfAStreamUseAnother() throws Exception {
+        int subscriptionCount = ProtocolLimits.MAX_STREAM_SUBSCRIPTIONS + 1;
+        for (int index = 0; index < subscriptionCount; index++) {
+            var unused = client.subscribe(SEGMENT_ID, 0, (offset, data) -> {});
+        }
+
+        Map<Object, Integer> countByStream = new IdentityHashMap<>();
+        int startCount = 0;
+        while (startCount < subscriptionCount) {
+            var batch = nodeA.subscribes.take();
+            startCount += batch.request().getStartsCount();
+            countByStream.merge(batch.responses(), batch.request().getStartsCount(), Integer::sum);
+        }
+
+        assertThat(countByStream.values()).allMatch(count -> count <= ProtocolLimits.MAX_STREAM_SUBSCRIPTIONS);
     }
 
     @Test

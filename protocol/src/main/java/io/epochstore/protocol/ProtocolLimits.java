@@ -25,6 +25,9 @@ public final class ProtocolLimits {
     /** The maximum number of items in one batch. */
     public static final int MAX_BATCH_ITEMS = 8192;
 
+    /** The maximum number of subscriptions on one stream. */
+    public static final int MAX_STREAM_SUBSCRIPTIONS = 1 << 17;
+
     /** The maximum difference between an append's sequence and its acknowledged sequence. */
     public static final int MAX_UNACKNOWLEDGED_APPENDS = 4096;
 

@@ -20,7 +20,7 @@ final class ConnectionOptions {
     private static final Duration MAX_CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
     /** A command has at most one subscription, and a small window slows its catch-up. */
-    private static final int SUBSCRIPTION_WINDOW_BYTES = 128 << 20;
+    private static final int MAX_SUBSCRIPTION_WINDOW_BYTES = 128 << 20;
 
     @Option(
             names = "--server",
@@ -51,7 +51,8 @@ final class ConnectionOptions {
                         addresses.stream().map(String::strip).toList())
                 .setCredentials(credentials.loadCredentials())
                 .setRequestTimeout(timeout)
-                .setSubscriptionWindowBytes(SUBSCRIPTION_WINDOW_BYTES)
+                .setSubscriptionWindowBytes(
+                        computeSubscriptionWindowBytes(Runtime.getRuntime().maxMemory()))
                 .setConnectTimeout(Collections.min(List.of(timeout, MAX_CONNECT_TIMEOUT)));
         try {
             return EpochstoreClient.connect(adjustConfig.apply(config));
@@ -62,5 +63,10 @@ final class ConnectionOptions {
                             ExitCodes.UNAVAILABLE, failure.getMessage() + " (a node with TLS requires --tls-ca)")
                     : failure;
         }
+    }
+
+    /** The heap holds the whole window while the output is blocked. */
+    static int computeSubscriptionWindowBytes(long heapBytes) {
+        return (int) Math.min(MAX_SUBSCRIPTION_WINDOW_BYTES, heapBytes / 8);
     }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.client.AppendResult;
@@ -49,7 +50,8 @@ final class InputAppender {
     private @Nullable Long nextOffset;
 
     /** Completes with the exception of the first failed append of {@link #writer}. */
-    private CompletableFuture<Throwable> writerFailure = new CompletableFuture<>();
+    @VisibleForTesting
+    CompletableFuture<Throwable> writerFailure = new CompletableFuture<>();
 
     private CompletableFuture<?> lastCallback = CompletableFuture.completedFuture(null);
 
@@ -70,10 +72,8 @@ final class InputAppender {
         try {
             while (true) {
                 var read = CompletableFuture.supplyAsync(() -> readPayload(input, buffer), reader);
-                do {
-                    CompletableFuture.anyOf(writerFailure, read).join();
-                } while (resendAfterMismatch());
-                if (writerFailure.isDone() || read.join().isEmpty()) {
+                awaitPayload(read);
+                if (read.join().isEmpty()) {
                     break;
                 }
                 submitAppend(read.join());
@@ -102,6 +102,20 @@ final class InputAppender {
     /** Thread-safe. */
     String formatProgress() {
         return acknowledgedBytes + " bytes acknowledged";
+    }
+
+    /** Waits for {@code read}, and throws if an append fails permanently first. */
+    private void awaitPayload(CompletableFuture<ByteString> read) throws IOException {
+        CompletableFuture.anyOf(writerFailure, read).join();
+        Throwable failure = writerFailure.getNow(null);
+        if (failure == null) {
+            return;
+        }
+        if (!resendAfterMismatch()) {
+            var _ = awaitSummary();
+            throw createFailure(failure);
+        }
+        awaitPayload(read);
     }
 
     /** Returns an empty payload at the end of {@code input}. */

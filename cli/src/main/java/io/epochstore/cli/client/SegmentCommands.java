@@ -10,9 +10,11 @@ import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.cli.output.StandardOutput;
 import io.epochstore.cli.store.ChunksCommand;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentInputStream;
+import io.epochstore.protocol.v1.ErrorReason;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -109,10 +111,23 @@ public final class SegmentCommands {
         try (EpochstoreClient client = connection.connectClient()) {
             SegmentInfo segment = name.getInfo(client);
             long offset = start.resolveOffset(client, segment.segmentId(), segment.startOffset());
-            try (SegmentInputStream input = client.openInputStream(
-                    segment.segmentId(), offset, Objects.requireNonNullElse(maxLength, Long.MAX_VALUE))) {
-                for (ByteString data = input.readBuffer(); !data.isEmpty(); data = input.readBuffer()) {
-                    StandardOutput.writeBytes(data);
+            while (true) {
+                SegmentInputStream input = client.openInputStream(
+                        segment.segmentId(), offset, Objects.requireNonNullElse(maxLength, Long.MAX_VALUE));
+                try (input) {
+                    for (ByteString data = input.readBuffer(); !data.isEmpty(); data = input.readBuffer()) {
+                        StandardOutput.writeBytes(data);
+                    }
+                    return;
+                } catch (IOException failure) {
+                    if (start.hasOffset()
+                            || input.getOffset() > offset
+                            || !(failure.getCause() instanceof RequestRefusedException refusal)
+                            || refusal.getReason() != ErrorReason.OFFSET_TRUNCATED) {
+                        throw failure;
+                    }
+                    // A truncation has passed the offset since the lookup, and nothing is written yet.
+                    offset = refusal.getOffset().orElseThrow();
                 }
             }
         }

@@ -23,6 +23,10 @@ final class StartOptions {
             description = "Start at or before the first byte committed at this time, such as 2027-01-08T02:00:00Z.")
     private @Nullable Instant since;
 
+    boolean hasOffset() {
+        return offset != null;
+    }
+
     long resolveOffset(EpochstoreClient client, long segmentId, long defaultOffset) {
         checkArgument(offset == null || since == null, "--offset and --since are mutually exclusive");
         return since == null

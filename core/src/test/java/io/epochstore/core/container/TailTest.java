@@ -142,7 +142,7 @@ class TailTest {
             var listener = new RecordingListener();
             TailSession<Long> session = container.openTailSession(listener);
             session.subscribe(1L, writer.segmentId(), 0);
-            session.setLimit(1L, 1);
+            session.setLimit(1L, 5);
             cluster.sleepMillis(pauseMillis);
             assertThat(listener.textById).containsEntry(1L, "part1");
 
@@ -151,11 +151,35 @@ class TailTest {
                 packRead.compareAndSet(false, request.key().contains("/pack/"));
                 return new StoreFault.None();
             });
-            session.setLimit(1L, 6);
+            session.setLimit(1L, 10);
             cluster.sleepMillis(1000);
 
             assertThat(listener.textById).containsEntry(1L, "part1part2");
             assertThat(packRead.get()).isEqualTo(expectsNewRead);
+        });
+    }
+
+    @Test
+    void noEventPassesTheLimit() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "stored"));
+            var listener = new RecordingListener();
+            TailSession<Long> session = container.openTailSession(listener);
+            session.subscribe(1L, writer.segmentId(), 0);
+            session.setLimit(1L, 2);
+            cluster.sleepMillis(1000);
+            assertThat(listener.textById).containsEntry(1L, "st");
+
+            session.setLimit(1L, 8);
+            cluster.sleepMillis(1000);
+            cluster.append(container, writer.newAppend(2, "live"));
+            assertThat(listener.textById).containsEntry(1L, "storedli");
+
+            session.setLimit(1L, 100);
+            cluster.sleepMillis(1000);
+            assertThat(listener.textById).containsEntry(1L, "storedlive");
         });
     }
 

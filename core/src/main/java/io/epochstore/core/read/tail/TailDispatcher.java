@@ -163,7 +163,9 @@ final class TailDispatcher {
                 subscription.nextOffset);
         while (subscription.nextOffset < startOffset + length) {
             int deliveredBytes = (int) (subscription.nextOffset - startOffset);
-            int partBytes = Math.min(length - deliveredBytes, TailListener.MAX_DATA_BYTES);
+            int partBytes = (int) Math.min(
+                    Math.min(length - deliveredBytes, TailListener.MAX_DATA_BYTES),
+                    subscription.limitOffset - subscription.nextOffset);
             if (!subscription.isBelowLimit()
                     || !subscription.subscriber.listener.offerData(
                             subscription.key, subscription.nextOffset, source, index + deliveredBytes, partBytes)) {

@@ -5,6 +5,7 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.SegmentStore;
 import io.epochstore.core.api.TailListener;
 import io.epochstore.core.api.TailSession;
+import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.runtime.SerialExecutor;
@@ -30,7 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class SubscriptionStream {
     private static final Logger LOG = LoggerFactory.getLogger(SubscriptionStream.class);
-    private static final int MAX_SUBSCRIPTIONS = 1 << 17;
     private static final int MAX_BUFFERED_BYTES = 4 << 20;
 
     /** Bounds the events of one commit, which the stream accepts as a whole if it is ready. */
@@ -189,9 +189,10 @@ public final class SubscriptionStream {
     /** Includes the session that the subscription may open. */
     @GuardedBy("this")
     private void chargeSubscription() {
-        if (subscriptions.size() == MAX_SUBSCRIPTIONS) {
+        if (subscriptions.size() == ProtocolLimits.MAX_STREAM_SUBSCRIPTIONS) {
             throw new RequestException(
-                    ErrorReason.INVALID_ARGUMENT, "a stream has at most " + MAX_SUBSCRIPTIONS + " subscriptions");
+                    ErrorReason.INVALID_ARGUMENT,
+                    "a stream has at most " + ProtocolLimits.MAX_STREAM_SUBSCRIPTIONS + " subscriptions");
         }
         int missingCount = subscriptions.size() + sessions.size() + 2 - chargedItemCount;
         if (missingCount > 0) {
