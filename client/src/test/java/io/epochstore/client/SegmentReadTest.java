@@ -14,7 +14,6 @@ import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionEvent;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -148,7 +147,7 @@ class SegmentReadTest extends ScriptedClusterFixture {
             var unused = client.subscribe(SEGMENT_ID, 0, (offset, data) -> {});
         }
 
-        Map<Object, Integer> countByStream = new IdentityHashMap<>();
+        var countByStream = new IdentityHashMap<Object, Integer>();
         int startCount = 0;
         while (startCount < subscriptionCount) {
             var batch = nodeA.subscribes.take();
