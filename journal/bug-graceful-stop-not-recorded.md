@@ -3,6 +3,6 @@
 - **Found by** an independent model tester of the operator's tools.
 - **Symptom:** nodes reported that the cluster had not stopped gracefully.
 - **Cause:** a node recorded only epochs that it had sealed, and none that a grant or a close had ended.
-- **Fix:** it records the final position of its latest epoch, however that ended. A live member that is not draining now counts as a crash.
+- **Fix:** it records the final position of its latest epoch, however that ended.
 - **Cost:** none.
 - **Test:** `StoreIdentityTest.completeCopyServesAfterAStopThatCouldNotSealItsEpochs`.

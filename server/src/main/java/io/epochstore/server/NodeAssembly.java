@@ -187,7 +187,7 @@ public final class NodeAssembly {
         }
         context.scheduler().awaitCompletion(host.sealContainers(), SEAL_TIMEOUT);
         try {
-            operations.recordPositions(host.closeAndGetFinalPositions());
+            operations.recordStop(context.self().getIncarnation(), host.closeAndGetFinalPositions());
         } catch (CoordinationException failure) {
             LOG.warn("Stopping without recording the final positions: {}", failure.getMessage());
         }

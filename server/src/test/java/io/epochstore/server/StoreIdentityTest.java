@@ -10,15 +10,18 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.EnsembleRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.protocol.v1.NodeDescription;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.server.identity.IdentityConflictException;
 import io.epochstore.server.identity.WrongStoreException;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -113,6 +116,31 @@ class StoreIdentityTest {
 
         assertThat(cluster.getNode("node-0").awaitAdmission(TIMEOUT)).isTrue();
         assertThat(readText("node-0")).isEqualTo("A");
+    }
+
+    @Test
+    void coldBackupWaitsForAcceptanceAfterACrashBeforeAnyNewEpochWasReported() {
+        cluster.getNode("node-0").drainAndClose();
+        InMemoryObjectStore backup = copyBucket();
+        startNode(
+                "node-0",
+                new ForwardingObjectStore(cluster.getStore()) {
+                    @Override
+                    public CreateResult create(String key, ByteBuf content) {
+                        if (key.contains("/epoch/")) {
+                            throw new ObjectStoreException(
+                                    ObjectStoreException.Kind.TRANSIENT, "injected failure of " + key);
+                        }
+                        return super.create(key, content);
+                    }
+                },
+                "unnamed");
+        assertThat(cluster.getNode("node-0").awaitAdmission(TIMEOUT)).isTrue();
+        cluster.getNode("node-0").close();
+
+        startNode("node-0", backup, "copy");
+
+        awaitConflict("node-0", "did not stop gracefully");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.epochstore.core.bucket;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import io.epochstore.core.bucket.StoreOwnership.Status;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
@@ -10,6 +11,8 @@ import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.BucketRecords;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.EnsembleRecord;
+import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.core.format.layout.OwnerRecord.Lineage;
 import io.epochstore.core.format.layout.OwnerRecords;
 import io.epochstore.core.format.layout.Rereader;
@@ -19,7 +22,6 @@ import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.runtime.Environment;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +38,11 @@ public final class BucketEditor {
     /** The possible numbers of active log buckets. */
     public static final Set<Integer> LOG_BUCKET_COUNTS = Set.of(0, 1, 3);
 
+    /** Appears as the node id in the ensemble records of an editor. */
+    private static final String REQUESTER_NAME = "epochstore-bucket-command";
+
     private final BucketRecords records;
+    private final EnsembleRecords ensembles;
     private final List<String> formatUris;
     private final OriginCheck originCheck;
     private final StoreOwnership storeOwnership;
@@ -51,7 +57,9 @@ public final class BucketEditor {
             List<? extends ObjectStore> formatBuckets,
             BucketConnector connector,
             Environment environment) {
-        this.records = new BucketRecords(BucketRouter.of(formatBuckets, environment.scheduler()), cluster);
+        ObjectStore store = BucketRouter.of(formatBuckets, environment.scheduler());
+        this.records = new BucketRecords(store, cluster);
+        this.ensembles = new EnsembleRecords(store, cluster.clusterId());
         this.formatUris = formatBuckets.stream().map(ObjectStore::getUri).toList();
         this.originCheck = new OriginCheck(formatBuckets.getFirst(), connector, environment);
         this.storeOwnership = new StoreOwnership(cluster, formatBuckets, connector, environment);
@@ -94,13 +102,16 @@ public final class BucketEditor {
                     base.getBucketCount() + newUris.size() <= BucketLayout.MAX_BUCKETS,
                     "a cluster has at most %s buckets",
                     BucketLayout.MAX_BUCKETS);
-            UUID storeId = storeOwnership.establishStoreId(base, _ -> false, _ -> false, status -> {
-                status.verifyKnown();
-                // A refused command must not change the store id.
-                if (buckets.stream().anyMatch(bucket -> bucket.state() == State.ACTIVE)) {
-                    status.verifyAddedBuckets(base);
-                }
-            });
+            UUID storeId = establishStoreId(
+                    base,
+                    /* mayTakeOver= */ false,
+                    status -> {
+                        status.verifyKnown();
+                        // A refused command must not change the store id.
+                        if (buckets.stream().anyMatch(bucket -> bucket.state() == State.ACTIVE)) {
+                            status.verifyAddedBuckets(base);
+                        }
+                    });
             var _ = addedOwnership.verifyRecord(createSuccessor(base, buckets));
             for (String uri : newUris) {
                 UUID id = establishIdentity(uri);
@@ -151,7 +162,7 @@ public final class BucketEditor {
                         "the store lists bucket %s at %s",
                         index,
                         formatUris.get(index));
-                var _ = storeOwnership.establishStoreId(base, _ -> false, _ -> true, _ -> {});
+                var _ = establishStoreId(base, /* mayTakeOver= */ true, _ -> {});
                 return;
             }
             AddedBucket entry = requireAddedBucket(base, index);
@@ -164,16 +175,19 @@ public final class BucketEditor {
             if (takeOver) {
                 safetyCheck.run();
             }
-            boolean hasMovedWithStore = sharesServer(target) && originCheck.hasOrigin(entry.origin());
-            UUID storeId = storeOwnership.establishStoreId(base, _ -> false, _ -> false, status -> {
-                if (!takeOver && !hasMovedWithStore) {
-                    status.verifyKnown();
-                }
-                // A refused command must not change the id of a store that may be the original.
-                if (!takeOver && status.relation() == Relation.UNKNOWN) {
-                    verifyUnowned(addedOwnership.readOwner(target), entry, hasMovedWithStore);
-                }
-            });
+            boolean hasMovedWithStore = originCheck.sharesServer(target) && originCheck.hasOrigin(entry.origin());
+            UUID storeId = establishStoreId(
+                    base,
+                    /* mayTakeOver= */ false,
+                    status -> {
+                        if (!takeOver && !hasMovedWithStore) {
+                            status.verifyKnown();
+                        }
+                        // A refused command must not change the id of a store that may be the original.
+                        if (!takeOver && status.relation() == Relation.UNKNOWN) {
+                            verifyUnowned(addedOwnership.readOwner(target), entry, hasMovedWithStore);
+                        }
+                    });
             boolean isRelocated = !addedOwnership.listUnrelocated(base).contains(index);
             checkArgument(
                     !isRelocated || entry.uri().equals(uri) || isUnaccepted(),
@@ -184,7 +198,7 @@ public final class BucketEditor {
             // Without an owner record, a bucket belongs to the store that added it.
             boolean hasAddedBucket = isRecorded
                     || Optional.ofNullable(entry.storeId())
-                            .or(() -> storeOwnership.inferStoreId(entry.origin()))
+                            .or(() -> storeOwnership.inferStoreId(base, entry.origin()))
                             .equals(Optional.of(storeId));
             claimBucket(uri, storeId, owner -> {
                 if (!takeOver && (owner.latest().isPresent() || !hasAddedBucket)) {
@@ -236,10 +250,32 @@ public final class BucketEditor {
                 target.getUri());
     }
 
-    private boolean sharesServer(ObjectStore bucket) {
-        String server = URI.create(bucket.getEndpoint()).getAuthority();
-        return server != null
-                && server.equals(URI.create(originCheck.bucket().getEndpoint()).getAuthority());
+    /** Makes the format buckets record their store id, unless {@code verifier} throws or running nodes would lose it. */
+    private UUID establishStoreId(BucketRecord base, boolean mayTakeOver, Consumer<Status> verifier) {
+        return storeOwnership.establishStoreId(base, _ -> false, _ -> mayTakeOver, status -> {
+            verifier.accept(status);
+            // A port forward to the original looks like a snapshot if the recorded endpoints do not reach the original.
+            if (status.relation().mayBeSeparate()
+                    && originCheck.hasOrigin(status.owner().origin())) {
+                verifyNoNodeRuns();
+            }
+        });
+    }
+
+    /** Requests the store as another ZooKeeper ensemble would, which a running node refuses. */
+    private void verifyNoNodeRuns() {
+        long ensembleId = environment.random().nextLong();
+        int number = ensembles.findLatestNumber() + 1;
+        ensembles.createIfAbsent(number, new EnsembleRecord(ensembleId, /* granted= */ false, REQUESTER_NAME));
+        environment.scheduler().sleep(EnsembleRecords.REQUEST_TIMEOUT);
+        var grant = new EnsembleRecord(ensembleId, /* granted= */ true, REQUESTER_NAME);
+        ensembles.createIfAbsent(number + 1, grant);
+        checkArgument(
+                Rereader.withBackoff(environment)
+                        .rereadOnFailure(() -> ensembles.requireRecord(number + 1))
+                        .equals(grant),
+                "nodes are using the store %s through another endpoint, so it is no copy. Use the URIs of those nodes",
+                formatUris);
     }
 
     private boolean isUnaccepted() {

@@ -13,6 +13,7 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.Unpooled;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -53,6 +54,12 @@ record OriginCheck(ObjectStore bucket, BucketConnector connector, Environment en
         // A store that sends no creation times reports its clock for every marker. Only the name then identifies it.
         return Collections.disjoint(laterTimes, times)
                 || !Collections.disjoint(laterTimes, recorded.creationTimesMillis());
+    }
+
+    /** Returns whether {@code other} is reached through the same host and port. */
+    boolean sharesServer(ObjectStore other) {
+        String server = URI.create(other.getEndpoint()).getAuthority();
+        return server != null && server.equals(URI.create(bucket.getEndpoint()).getAuthority());
     }
 
     /** Compares the bucket with the one that has {@code origin} and is at {@code uris}. May create a probe object. */

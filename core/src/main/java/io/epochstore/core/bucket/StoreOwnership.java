@@ -11,6 +11,7 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.OwnerRecord;
 import io.epochstore.core.format.layout.OwnerRecord.Lineage;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Gives the format buckets of a process a store id that no copy of them shares. Each bucket records the id of the one
@@ -53,8 +55,12 @@ public final class StoreOwnership {
 
         void verifyKnown() {
             if (relation == Relation.UNKNOWN) {
-                throw new BucketOwnershipException("the store may be a snapshot of " + owner.uris()
-                        + ", which does not answer. Use that endpoint, or make it reachable. If it is permanently gone,"
+                throw new BucketOwnershipException("the store may be a snapshot of "
+                        + (owner.uris().isEmpty()
+                                ? "a store of format 3 at an unknown endpoint. Start a node with the ZooKeeper and the"
+                                        + " store URIs of that cluster. If that ZooKeeper is lost,"
+                                : owner.uris() + ", which does not answer. Use that endpoint, or make it reachable."
+                                        + " If it is permanently gone,")
                         + " stop all nodes and run 'epochstore bucket relocate INDEX URI --take-over' for each bucket");
             }
         }
@@ -200,7 +206,7 @@ public final class StoreOwnership {
 
     /**
      * A store without records is new, or is of format 1 to 3. If it has added buckets, they belong to the store with their
-     * origin, which is at the URI of {@code format} unless it has moved to another name.
+     * origin. The record has no URI if the location of that store is unknown.
      */
     private OwnerRecord inferFirstOwner(BucketRecord buckets) {
         OriginCheck first = formatBuckets.getFirst();
@@ -211,23 +217,50 @@ public final class StoreOwnership {
             return describeAsOriginal(first, deriveStoreId(first.bucket().getUri()));
         }
         AddedBucket added = inUse.getFirst();
-        String uri = findFormatUri(added.origin()).orElse(first.bucket().getUri());
+        Optional<String> uri = inferUri(buckets, added.origin());
         return new OwnerRecord(
-                requireNonNullElse(added.storeId(), deriveStoreId(uri)),
+                requireNonNullElse(
+                        added.storeId(), deriveStoreId(uri.orElse(first.bucket().getUri()))),
                 Lineage.ORIGINAL,
                 added.origin(),
-                List.of(uri));
+                uri.stream().toList());
     }
 
     /** Returns the id that the store with {@code origin} gets with its first owner record, if its URI is known. */
-    Optional<UUID> inferStoreId(Origin origin) {
-        return findFormatUri(origin).map(StoreOwnership::deriveStoreId);
+    Optional<UUID> inferStoreId(BucketRecord buckets, Origin origin) {
+        return inferUri(buckets, origin).map(StoreOwnership::deriveStoreId);
     }
 
-    private Optional<String> findFormatUri(Origin origin) {
-        return Optional.of(connector.openBucket(cluster.bucketNames().getFirst()))
+    /**
+     * Format 3 did not record where the store with {@code origin} is. It is at the URI of {@code format}, unless it has
+     * another name. Then it is the bucket of that name on a server that {@code format} or an added bucket has used.
+     */
+    private Optional<String> inferUri(BucketRecord buckets, Origin origin) {
+        OriginCheck first = formatBuckets.getFirst();
+        String formatUri = cluster.bucketNames().getFirst();
+        Stream<String> recordedUris = Stream.concat(
+                Stream.of(formatUri),
+                buckets.addedBuckets().stream()
+                        .filter(bucket -> bucket.state() != State.RETIRED
+                                && bucket.origin().equals(origin))
+                        .map(AddedBucket::uri));
+        return tryOpenBucket(formatUri)
                 .filter(bucket -> bucket.getName().equals(origin.name()))
+                .or(() -> Optional.of(first.bucket())
+                        .filter(bucket -> bucket.getName().equals(origin.name())
+                                && recordedUris
+                                        .flatMap(uri -> tryOpenBucket(uri).stream())
+                                        .anyMatch(first::sharesServer)))
                 .map(ObjectStore::getUri);
+    }
+
+    /** Returns empty if {@code uri} needs AWS settings that this process lacks. */
+    private Optional<ObjectStore> tryOpenBucket(String uri) {
+        try {
+            return Optional.of(connector.openBucket(uri));
+        } catch (IllegalArgumentException | ObjectStoreException _) {
+            return Optional.empty();
+        }
     }
 
     private static OwnerRecord describeAsOriginal(OriginCheck check, UUID storeId) {

@@ -1,5 +1,7 @@
 package io.epochstore.core.bucket;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ForwardingObjectStore;
@@ -15,8 +17,10 @@ import io.epochstore.simulator.TrackingAllocator;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -30,6 +34,7 @@ final class BucketFixture {
 
     private final Simulation simulation;
     private final Map<String, SimulatedObjectStore> stores = new HashMap<>();
+    private final Set<String> rejectedUris = new HashSet<>();
 
     private BucketFixture(Simulation simulation, Environment environment, int formatBucketCount) {
         this.simulation = simulation;
@@ -69,6 +74,15 @@ final class BucketFixture {
     /** Makes the URI {@code alias} reach the bucket at {@code uri}. */
     void addAlias(String uri, String alias) {
         stores.put(alias, getStore(uri));
+    }
+
+    /** Makes {@code uri} unresolvable for the buckets that are opened from now on. */
+    void rejectUri(String uri) {
+        rejectedUris.add(uri);
+    }
+
+    void acceptAllUris() {
+        rejectedUris.clear();
     }
 
     /** Makes the GET with {@code readIndex}, counted from now, report its object as absent. */
@@ -125,6 +139,7 @@ final class BucketFixture {
     }
 
     ObjectStore openBucket(String uri) {
+        checkArgument(!rejectedUris.contains(uri), "store %s has no region", uri);
         return new ForwardingObjectStore(getStore(uri).connect("node", environment, new TrackingAllocator())) {
             @Override
             public String getName() {

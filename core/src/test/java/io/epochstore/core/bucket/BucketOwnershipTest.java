@@ -8,6 +8,8 @@ import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecords;
+import io.epochstore.core.format.layout.EnsembleRecord;
+import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.core.format.layout.OwnerRecords;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Copies, snapshots and restores of a store with added buckets. {@code isFormat3} removes what format 4 has added. */
 class BucketOwnershipTest {
     private static final String ORIGINAL = "format0";
+    private static final String RENAMED = "renamed";
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -242,12 +245,88 @@ class BucketOwnershipTest {
         });
     }
 
+    @Test
+    void snapshotOfARenamedStoreOfFormat3DoesNotWriteInItsBuckets() {
+        runScenario(1, fixture -> {
+            addChunkBucketToRenamedStore(fixture);
+            fixture.snapshotBucket(RENAMED, RENAMED + "@test");
+
+            assertThatThrownBy(() -> fixture.startWriter(RENAMED + "@test")).hasMessageContaining("may be a snapshot");
+
+            assertWritesTo(fixture, RENAMED, "extra");
+        });
+    }
+
+    @Test
+    void renamedStoreOfFormat3ThatIsRestoredInPlaceKeepsItsBuckets() {
+        runScenario(1, fixture -> {
+            addChunkBucketToRenamedStore(fixture);
+            fixture.copyBucket(RENAMED, "backup");
+            fixture.getObjects(RENAMED).clear();
+            fixture.copyBucket("backup", RENAMED);
+            fixture.copyBucket("backup", RENAMED + "@test");
+
+            assertThatThrownBy(() -> relocateBucket(fixture, RENAMED + "@test", "extra"))
+                    .hasMessageContaining("another store");
+            relocateBucket(fixture, RENAMED, "extra");
+
+            assertWritesTo(fixture, RENAMED, "extra");
+        });
+    }
+
+    @Test
+    void storeOfFormat3OpensAlthoughTheUriOfFormatCannotBeResolved() {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, true);
+            fixture.addAlias(ORIGINAL, "format0@store");
+            fixture.rejectUri(ORIGINAL);
+
+            assertWritesTo(fixture, "format0@store", "extra");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void relocationThroughAPortForwardIsRefusedWhileANodeRuns(boolean takeOver) {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, false);
+            var ensembles = new EnsembleRecords(fixture.openBucket(ORIGINAL), fixture.cluster.clusterId());
+            var grant = new EnsembleRecord(1, /* granted= */ true, "node");
+            ensembles.createIfAbsent(1, grant);
+            var _ = fixture.scheduler.forkAction("node", () -> {
+                while (ensembles.readRecord(2).isEmpty()) {
+                    fixture.scheduler.sleep(Duration.ofSeconds(2));
+                }
+                ensembles.createIfAbsent(3, grant);
+            });
+            List.of(ORIGINAL, "extra").forEach(name -> fixture.addAlias(name, name + "@forward"));
+            BucketEditor editor = fixture.createEditor(List.of("format0@forward"));
+            List.of(ORIGINAL, "extra").forEach(fixture::rejectUri);
+
+            assertThatThrownBy(() -> editor.relocateBucket(1, "extra@forward", takeOver, () -> {}))
+                    .hasMessageContaining("nodes are using the store");
+
+            fixture.acceptAllUris();
+            assertWritesTo(fixture, ORIGINAL, "extra");
+        });
+    }
+
+    private static void addChunkBucketToRenamedStore(BucketFixture fixture) {
+        fixture.copyBucket(ORIGINAL, RENAMED);
+        addChunkBucket(fixture, RENAMED, true);
+    }
+
     private static void addChunkBucket(BucketFixture fixture, boolean isFormat3) {
-        BucketRecord added = fixture.editor.changeBuckets(Role.CHUNK, List.of("extra"), List.of());
+        addChunkBucket(fixture, ORIGINAL, isFormat3);
+    }
+
+    private static void addChunkBucket(BucketFixture fixture, String store, boolean isFormat3) {
+        BucketRecord added =
+                fixture.createEditor(List.of(store)).changeBuckets(Role.CHUNK, List.of("extra"), List.of());
         if (!isFormat3) {
             return;
         }
-        fixture.getObjects(ORIGINAL).keySet().removeIf(key -> isOwnerKey(key) || key.startsWith("buckets/"));
+        fixture.getObjects(store).keySet().removeIf(key -> isOwnerKey(key) || key.startsWith("buckets/"));
         added.addedBuckets()
                 .forEach(entry -> fixture.getObjects(entry.uri()).keySet().removeIf(BucketOwnershipTest::isOwnerKey));
         List<AddedBucket> entries = added.addedBuckets().stream()
@@ -260,7 +339,7 @@ class BucketOwnershipTest {
                         null,
                         /* unsafeAccepted= */ false))
                 .toList();
-        assertThat(new BucketRecords(fixture.openBucket(ORIGINAL), fixture.cluster)
+        assertThat(new BucketRecords(fixture.openBucket(store), fixture.cluster)
                         .tryCreate(new BucketRecord(1, 1, entries)))
                 .isTrue();
     }

@@ -113,14 +113,17 @@ public final class ClusterOperations {
                 REOPEN_TIMEOUT);
     }
 
-    /** Records {@code positions}, by container id, unless the assignment has later ones. */
-    public void recordPositions(Map<Integer, EpochPosition> positions) {
-        coordinator.updateAssignment(
-                coordinator::getView,
-                assignment -> positions.forEach((containerId, position) -> {
-                    ContainerEntry.Builder entry = assignment.getContainersBuilder(containerId);
-                    entry.setHint(Comparators.max(entry.getHint(), position, EpochPositions.ORDER));
-                }));
+    /** Records that {@code incarnation} has stopped at {@code positions}, by container id, unless the assignment has later ones. */
+    public void recordStop(long incarnation, Map<Integer, EpochPosition> positions) {
+        coordinator.updateAssignment(coordinator::getView, assignment -> {
+            assignment.getMembersBuilderList().stream()
+                    .filter(entry -> entry.getMember().getIncarnation() == incarnation)
+                    .forEach(entry -> entry.setDraining(true).setStopped(true));
+            positions.forEach((containerId, position) -> {
+                ContainerEntry.Builder entry = assignment.getContainersBuilder(containerId);
+                entry.setHint(Comparators.max(entry.getHint(), position, EpochPositions.ORDER));
+            });
+        });
     }
 
     private static boolean isSettled(ContainerEntry entry) {

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
  * @param registrations the members that have a ZooKeeper session, by incarnation; empty unless this member watches them
  */
 public record ClusterView(Assignment assignment, int version, Map<Long, Member> registrations) {
+    private static final int FIRST_FORMAT_WITH_STOPPED_FLAG = 4;
+
     /** Returns the view of a cluster that has no member. */
     public static ClusterView createEmpty(int containerCount) {
         Assignment assignment = Assignment.newBuilder()
@@ -77,6 +79,15 @@ public record ClusterView(Assignment assignment, int version, Map<Long, Member> 
     /** Returns the live members in order of admission. */
     public List<MemberEntry> getLiveMembers() {
         return assignment.getMembersList().stream().filter(MemberEntry::getLive).toList();
+    }
+
+    /** Returns the live members that may have served an epoch whose end the assignment lacks. */
+    public List<MemberEntry> getUnstoppedMembers() {
+        return getLiveMembers().stream()
+                .filter(entry -> !(entry.getMember().getFormatVersion() < FIRST_FORMAT_WITH_STOPPED_FLAG
+                        ? entry.getDraining()
+                        : entry.getStopped()))
+                .toList();
     }
 
     /** Returns whether {@code incarnation} is the owner or the handoff target of any container. */

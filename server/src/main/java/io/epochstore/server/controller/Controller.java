@@ -71,6 +71,7 @@ final class Controller {
         Assignment.Builder next = view.assignment().toBuilder().setController(self);
         membership.updateMembers(next, cluster);
         var members = new LiveMembers(next, membership, cluster);
+        clearFinalPositionsAfterCrash(view, next, members);
         applyReports(next, members, cluster);
         applyTimeouts(next, nowNanos);
         if (isColdStartPending(view, members, nowNanos)) {
@@ -126,6 +127,17 @@ final class Controller {
     private void observeMembers(Observation cluster) {
         membership.observeMembers(cluster);
         election.observeController(cluster);
+    }
+
+    /** A failed member may have served a later epoch that it never reported, so no recorded position is known to be final. */
+    private static void clearFinalPositionsAfterCrash(ClusterView view, Assignment.Builder next, LiveMembers members) {
+        if (view.getUnstoppedMembers().stream()
+                .anyMatch(entry ->
+                        !members.getIncarnations().contains(entry.getMember().getIncarnation()))) {
+            next.getContainersBuilderList().stream()
+                    .filter(entry -> entry.getHint().getSealed())
+                    .forEach(entry -> entry.getHintBuilder().clearSealed());
+        }
     }
 
     private static void applyReports(Assignment.Builder next, LiveMembers members, Observation cluster) {

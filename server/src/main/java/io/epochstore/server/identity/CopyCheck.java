@@ -189,7 +189,7 @@ final class CopyCheck {
         if (!view.assignment().getContainersList().stream()
                         .allMatch(entry -> entry.getHint().getSealed())
                 // A member that has crashed may have served an epoch that the assignment lacks.
-                || view.getLiveMembers().stream().anyMatch(member -> !member.getDraining())) {
+                || !view.getUnstoppedMembers().isEmpty()) {
             throw newCopyError("the cluster did not stop gracefully");
         }
         verifyContainers(view, RuntimeException.class);

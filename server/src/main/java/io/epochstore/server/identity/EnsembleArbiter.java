@@ -1,5 +1,7 @@
 package io.epochstore.server.identity;
 
+import static io.epochstore.core.format.layout.EnsembleRecords.REQUEST_TIMEOUT;
+
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EnsembleRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
@@ -16,15 +18,13 @@ import org.jspecify.annotations.Nullable;
  * owners indefinitely. Only liveness depends on this class.
  *
  * <p>An ensemble that does not have the store appends a request. If the ensemble that has it still runs, one of its
- * nodes appends a grant to its own ensemble. Otherwise the requester does, after {@link #REQUEST_TIMEOUT}. Both use the
+ * nodes appends a grant to its own ensemble. Otherwise the requester does, after {@link EnsembleRecords#REQUEST_TIMEOUT}. Both use the
  * same record number, so exactly one succeeds.
  *
  * <p>One task at a time calls the blocking methods.
  */
 final class EnsembleArbiter {
     static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
-
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     /** Each refused request adds two permanent records. */
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(20);

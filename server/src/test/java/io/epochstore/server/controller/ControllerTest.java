@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerTest extends ControllerFixture {
     @Test
@@ -53,6 +55,26 @@ class ControllerTest extends ControllerFixture {
                 .filteredOn(entry -> !entry.getServing())
                 .hasSize(4)
                 .allMatch(entry -> entry.getEpoch() == 2 && entry.getHint().getEpoch() == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void finalPositionsOutlastOnlyAMemberThatHasRecordedItsStop(boolean stopped) {
+        Assignment.Builder sealed = assignment.toBuilder();
+        sealed.getContainersBuilderList()
+                .forEach(entry -> entry.getHintBuilder().setEpoch(1).setSealed(true));
+        sealed.getMembersBuilder(1)
+                .setDraining(true)
+                .setStopped(stopped)
+                .getMemberBuilder()
+                .setFormatVersion(4);
+        assignment = sealed.build();
+        failures.put(2L, PeerHealth.Missing.REFUSED);
+        runStep();
+
+        assertThat(countContainers(2)).isZero();
+        assertThat(assignment.getContainersList())
+                .allMatch(entry -> entry.getHint().getSealed() == stopped);
     }
 
     @Test

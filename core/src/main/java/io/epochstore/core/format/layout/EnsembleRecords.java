@@ -1,6 +1,7 @@
 package io.epochstore.core.format.layout;
 
 import io.epochstore.objectstore.ObjectStore;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -8,6 +9,9 @@ import java.util.UUID;
 public final class EnsembleRecords {
     /** A record's key is this prefix and its number. */
     public static final String KEY_PREFIX = "ensemble/V";
+
+    /** How long a requester waits for a refusal by the ensemble that has the store. */
+    public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     private final NumberedRecords records;
 
@@ -31,6 +35,13 @@ public final class EnsembleRecords {
 
     public Optional<EnsembleRecord> readRecord(int number) {
         return readRecord(records.formatKey(number));
+    }
+
+    /** Like {@link #readRecord(int)}, but throws {@link CorruptObjectException} if the record is absent. */
+    public EnsembleRecord requireRecord(int number) {
+        return readRecord(number)
+                .orElseThrow(() -> CorruptObjectException.forMissingObject(
+                        records.formatKey(number), "ensemble records are permanent"));
     }
 
     /** Reads and verifies the record at {@code key}, or returns empty if it is absent. */
