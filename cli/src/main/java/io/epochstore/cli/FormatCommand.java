@@ -101,7 +101,7 @@ final class FormatCommand implements Runnable {
     }
 
     private void addLogBuckets(BucketEditor editor, List<StoreUri> uris, Environment environment) {
-        if (ifAbsent && editor.readRecord().number() > 0) {
+        if (ifAbsent && !editor.readRecord().addedBuckets().isEmpty()) {
             editor.completeLastChange();
             return;
         }

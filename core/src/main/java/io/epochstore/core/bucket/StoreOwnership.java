@@ -7,9 +7,11 @@ import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Origin;
 import io.epochstore.core.format.layout.BucketRecord.State;
+import io.epochstore.core.format.layout.BucketRecords;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.OwnerRecord;
 import io.epochstore.core.format.layout.OwnerRecord.Lineage;
+import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
@@ -141,8 +143,31 @@ public final class StoreOwnership {
             OwnerRecord owner = findings.getFirst().owner();
             Lineage lineage = owner.lineage() == Lineage.ORIGINAL ? Lineage.ORIGINAL : Lineage.ACCEPTED_COPY;
             if (findings.stream().allMatch(finding -> finding.tryRecord(owner.storeId(), lineage))) {
+                if (lineage != Lineage.ORIGINAL) {
+                    excludeEditorsOfFormat3(buckets, owner.storeId());
+                }
                 return owner.storeId();
             }
+        }
+    }
+
+    /**
+     * An editor of format 3 would add an entry without a store id, which names the original. It refuses a record of
+     * format 4, which a copy with added buckets in use has since their relocation.
+     */
+    private void excludeEditorsOfFormat3(BucketRecord buckets, UUID storeId) {
+        List<AddedBucket> entries = buckets.addedBuckets();
+        boolean mayBeOfFormat3 = buckets.number() == 0 || entries.stream().anyMatch(entry -> entry.storeId() == null);
+        if (mayBeOfFormat3 && buckets.listInUse().size() == buckets.formatBucketCount()) {
+            ObjectStore store = BucketRouter.of(
+                    formatBuckets.stream().map(OriginCheck::bucket).toList(), environment.scheduler());
+            var _ = new BucketRecords(store, cluster)
+                    .tryCreate(new BucketRecord(
+                            buckets.number() + 1,
+                            buckets.formatBucketCount(),
+                            entries.stream()
+                                    .map(entry -> entry.withStoreId(storeId))
+                                    .toList()));
         }
     }
 

@@ -311,6 +311,20 @@ class BucketOwnershipTest {
         });
     }
 
+    @Test
+    void acceptedCopyHasOneBucketRecordThatEditorsOfFormat3Refuse() {
+        runScenario(1, fixture -> {
+            fixture.startWriter(ORIGINAL);
+            fixture.copyBucket(ORIGINAL, "copy");
+
+            fixture.startWriter("copy");
+            fixture.startWriter("copy");
+
+            assertThat(fixture.createEditor(List.of("copy")).readRecord()).isEqualTo(new BucketRecord(1, 1, List.of()));
+            assertThat(fixture.editor.readRecord().number()).isZero();
+        });
+    }
+
     private static void addChunkBucketToRenamedStore(BucketFixture fixture) {
         fixture.copyBucket(ORIGINAL, RENAMED);
         addChunkBucket(fixture, RENAMED, true);
@@ -330,14 +344,7 @@ class BucketOwnershipTest {
         added.addedBuckets()
                 .forEach(entry -> fixture.getObjects(entry.uri()).keySet().removeIf(BucketOwnershipTest::isOwnerKey));
         List<AddedBucket> entries = added.addedBuckets().stream()
-                .map(entry -> new AddedBucket(
-                        entry.id(),
-                        entry.role(),
-                        entry.state(),
-                        entry.uri(),
-                        entry.origin(),
-                        null,
-                        /* unsafeAccepted= */ false))
+                .map(entry -> entry.withStoreId(null))
                 .toList();
         assertThat(new BucketRecords(fixture.openBucket(store), fixture.cluster)
                         .tryCreate(new BucketRecord(1, 1, entries)))

@@ -50,6 +50,10 @@ public record BucketRecord(int number, int formatBucketCount, List<AddedBucket> 
             return new AddedBucket(id, role, newState, uri, origin, storeId, unsafeAccepted);
         }
 
+        public AddedBucket withStoreId(@Nullable UUID newStoreId) {
+            return new AddedBucket(id, role, state, uri, origin, newStoreId, unsafeAccepted);
+        }
+
         public AddedBucket withUnsafeAccepted(boolean accepted) {
             return new AddedBucket(id, role, state, uri, origin, storeId, accepted);
         }

@@ -155,15 +155,7 @@ public final class BucketRecords {
     }
 
     private static AddedBucket readStoreId(AddedBucket bucket, BinaryReader reader) {
-        UUID storeId = reader.readBoolean() ? reader.readUuid() : null;
-        return new AddedBucket(
-                bucket.id(),
-                bucket.role(),
-                bucket.state(),
-                bucket.uri(),
-                bucket.origin(),
-                storeId,
-                bucket.unsafeAccepted());
+        return bucket.withStoreId(reader.readBoolean() ? reader.readUuid() : null);
     }
 
     private static void writeBucket(AddedBucket bucket, BinaryWriter writer) {
