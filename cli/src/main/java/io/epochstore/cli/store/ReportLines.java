@@ -56,6 +56,10 @@ final class ReportLines {
         if (segment.startUncertain()) {
             facts.add("a deletion, or a truncation beyond offset " + segment.startOffset() + ", may be lost");
         }
+        if (segment.assumedTruncatedBytes() > 0) {
+            facts.add("no chunk holds offsets %d to %d, which were truncated or are lost"
+                    .formatted(segment.startOffset() - segment.assumedTruncatedBytes(), segment.startOffset()));
+        }
         if (segment.writersUncertain()) {
             facts.add("writer sequences may be outdated");
         }

@@ -180,6 +180,15 @@ public record EpochRecord(
         }
     }
 
+    /** Like {@link #readUnlessDamaged}, but does not wait for an absent record. */
+    public static Optional<EpochRecord> readIfIntact(ContainerStore store, long epoch) {
+        try {
+            return read(store, epoch);
+        } catch (CorruptObjectException reportedByFsck) {
+            return Optional.empty();
+        }
+    }
+
     public EpochKey getKey() {
         return new EpochKey(snapshot.containerId(), snapshot.epoch());
     }

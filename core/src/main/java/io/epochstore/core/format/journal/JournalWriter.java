@@ -60,7 +60,9 @@ public final class JournalWriter {
      * the other claimant writes later.
      */
     public CompletableFuture<JournalState> confirmClaim(UUID attemptId) {
-        return submit(List.of(new JournalEdit.ConfirmClaim(attemptId, state.placement())));
+        List<JournalEdit> edits = new ArrayList<>(InheritedChunks.buildEdits(firstVersion));
+        edits.addFirst(new JournalEdit.ConfirmClaim(attemptId, state.placement()));
+        return submit(edits);
     }
 
     /**

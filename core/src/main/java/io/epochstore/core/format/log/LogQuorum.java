@@ -13,6 +13,7 @@ import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -142,14 +143,32 @@ public record LogQuorum(
                 copies, (bucket, copy) -> new LogReader(bucket).readChunk(header, copy), LogChunk::close, onBlocked);
     }
 
-    /** Like {@link #readChunk}, for {@link LogReader#readPayload}. */
+    /** Like {@link #readChunk}, for {@link LogReader#readPayload}. Each append may come from a different copy. */
     public Optional<ByteBuf> readPayload(
             SegmentOperations segment, List<LogKey> copies, long offset, int length, Runnable onBlocked) {
-        return readIntactCopy(
-                copies,
-                (bucket, copy) -> new LogReader(bucket).readPayload(copy, segment, offset, length),
-                ByteBuf::release,
-                onBlocked);
+        try {
+            return readIntactCopy(
+                    copies,
+                    (bucket, copy) -> new LogReader(bucket).readPayload(copy, segment, offset, length),
+                    ByteBuf::release,
+                    onBlocked);
+        } catch (CorruptObjectException failure) {
+            long[] boundaries = segment.streamAppendOffsets()
+                    .filter(boundary -> boundary > offset && boundary < offset + length)
+                    .toArray();
+            if (copies.size() == 1 || boundaries.length == 0) {
+                throw failure;
+            }
+            int headLength = (int) (boundaries[boundaries.length / 2] - offset);
+            return readPayload(segment, copies, offset, headLength, onBlocked).flatMap(head -> {
+                try {
+                    return readPayload(segment, copies, offset + headLength, length - headLength, onBlocked)
+                            .map(tail -> Unpooled.wrappedBuffer(head.retain(), tail));
+                } finally {
+                    head.release();
+                }
+            });
+        }
     }
 
     /** Creates {@code target} with the verified content of any of {@code copies}. */

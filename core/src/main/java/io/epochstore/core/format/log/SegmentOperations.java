@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * One segment's part of a log chunk. Its payloads are contiguous both in the segment and in the chunk.
@@ -39,5 +40,13 @@ public record SegmentOperations(
                 segmentOffset,
                 startOffset);
         return payloadPosition + (int) (segmentOffset - startOffset);
+    }
+
+    /** Returns the segment offset at which each append starts, in ascending order. */
+    public LongStream streamAppendOffsets() {
+        return decodeOperations().stream()
+                .flatMapToLong(operation -> operation instanceof LogOperation.AppendData append
+                        ? LongStream.of(append.offset())
+                        : LongStream.empty());
     }
 }

@@ -3,6 +3,7 @@ package io.epochstore.core.format.table;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One bounded merge. The caller records {@code maxOutputCount} intents, calls {@link TableStore#merge}, and replaces the
@@ -28,5 +29,10 @@ public record MergePlan(
 
     public List<TableKey> getInputKeys() {
         return inputs.stream().map(TableChunkDescriptor::key).toList();
+    }
+
+    /** Returns the merges that an owner can start while exactly {@code chunks} are live. */
+    public static Stream<MergePlan> streamCandidates(TableSettings settings, List<TableChunkDescriptor> chunks) {
+        return new MergePolicy(settings, chunks).planMerges();
     }
 }

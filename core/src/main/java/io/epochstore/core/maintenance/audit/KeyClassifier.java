@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
-import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
@@ -119,20 +118,11 @@ public final class KeyClassifier {
 
     /** Without the successor's record any slot may be a permanent seal, until a repair has quarantined those that are. */
     private Predicate<SystemChunkKey> loadSealMatcher(long epoch) {
-        Optional<EpochRecord> successor = readSuccessorRecord(store, epoch);
+        Optional<EpochRecord> successor = EpochRecord.readIfIntact(store, epoch + 1);
         if (successor.isPresent()) {
             return successor.get()::isPermanent;
         }
         boolean repaired = rows.isQuarantined(new EpochKey(store.containerId(), epoch + 1));
         return _ -> !repaired;
-    }
-
-    /** Reads the record of the epoch after {@code fencedEpoch}, or returns empty if it is damaged. Blocks. */
-    static Optional<EpochRecord> readSuccessorRecord(ContainerStore store, long fencedEpoch) {
-        try {
-            return EpochRecord.read(store, fencedEpoch + 1);
-        } catch (CorruptObjectException reportedByFsck) {
-            return Optional.empty();
-        }
     }
 }

@@ -7,6 +7,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
+import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.write.checkpoint.Urgency;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -44,7 +45,7 @@ final class OrphanScanner {
      */
     void auditFencedEpoch(long epoch) {
         auditSystemSegments(epoch);
-        List<String> intendedKeys = KeyClassifier.readSuccessorRecord(store, epoch).stream()
+        List<String> intendedKeys = EpochRecord.readIfIntact(store, epoch + 1).stream()
                 .flatMap(successor -> successor.snapshot().garbage().stream())
                 .map(GarbageRange::firstKey)
                 .filter(key -> key instanceof SegmentChunkKey && key.epoch() == epoch)

@@ -1,6 +1,7 @@
 package io.epochstore.core.maintenance.retention;
 
 import com.google.common.math.LongMath;
+import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.RetentionRow;
 import io.epochstore.core.format.metadata.SegmentRow;
@@ -37,15 +38,29 @@ public record RetentionLimits(MetadataView rows, SegmentRow segment) {
         if (!segment.exceedsSizeLimit()) {
             return segment.startOffset();
         }
-        long limitOffset = segment.length() - segment.retention().maxSizeBytes();
-        long boundaryOffset = rows.findExtent(segment.segmentId(), limitOffset)
+        long offset = findSampleOffset(segment.length() - segment.retention().maxSizeBytes());
+        // A lost range starts and ends at a checksum block, which may lie within an append.
+        while (offset > segment.startOffset() && (isLost(offset - 1) || isLost(offset))) {
+            offset = findSampleOffset(offset - 1);
+        }
+        return Math.max(segment.startOffset(), offset);
+    }
+
+    /** Returns the highest sampled offset up to {@code limitOffset}. */
+    private long findSampleOffset(long limitOffset) {
+        return rows.findExtent(segment.segmentId(), limitOffset)
                 .map(extent -> extent.timeIndex().samples().stream()
                         .mapToLong(TimeIndex.Sample::endOffset)
                         .filter(offset -> offset <= limitOffset)
                         .max()
                         .orElse(extent.startOffset()))
                 .orElse(0L);
-        return Math.max(segment.startOffset(), boundaryOffset);
+    }
+
+    private boolean isLost(long offset) {
+        return rows.findExtent(segment.segmentId(), offset)
+                .filter(ExtentRow::isLost)
+                .isPresent();
     }
 
     private long findAgeLimitOffset(ExpiryClock clock, long timeMillis) {

@@ -3,6 +3,7 @@ package io.epochstore.core.read.range;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.format.chunk.ChunkReader;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.LogKey;
@@ -60,7 +61,7 @@ public final class ExtentReader {
     /** The positions and checksums of the appends are only in the chunk's header. */
     private ByteBuf readLog(LogKey key, long segmentId, long offset, int length) {
         Optional<ByteBuf> bytes = Optional.empty();
-        List<LogKey> copies = listCopies(key);
+        List<LogKey> copies = listCopies(log.store(), key);
         Supplier<CorruptObjectException> missing = () -> CorruptObjectException.forMissingObject(
                 copies.stream()
                         .filter(copy -> log.store().buckets().isReachable(copy.bucket()))
@@ -80,13 +81,16 @@ public final class ExtentReader {
         return bytes.orElseThrow(missing);
     }
 
-    /** Returns {@code key}, and then its other copies. Only an inherited chunk can be damaged, so the next record lists them. */
-    private List<LogKey> listCopies(LogKey key) {
-        if (log.store().buckets().getRecord().addedBuckets().isEmpty()) {
+    /** Returns {@code key}, which a damaged extent names, and then the other keys that may hold a copy. Blocks. */
+    public static List<LogKey> listCopies(ContainerStore store, LogKey key) {
+        BucketRecord buckets = store.buckets().getRecord();
+        if (buckets.addedBuckets().isEmpty()) {
             return List.of(key);
         }
-        Stream<LogKey> recorded = EpochRecord.read(log.store(), key.epoch() + 1).stream()
-                .flatMap(successor -> successor.snapshot().listLogCopies(key).stream());
-        return Stream.concat(Stream.of(key), recorded).distinct().toList();
+        // Only an inherited chunk can be damaged, so the next record lists its copies.
+        List<LogKey> copies = EpochRecord.readIfIntact(store, key.epoch() + 1)
+                .map(successor -> successor.snapshot().listLogCopies(key))
+                .orElseGet(() -> key.listCopies(buckets.listInUse()));
+        return Stream.concat(Stream.of(key), copies.stream()).distinct().toList();
     }
 }

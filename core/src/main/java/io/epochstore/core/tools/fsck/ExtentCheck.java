@@ -207,9 +207,12 @@ final class ExtentCheck {
 
     private long verifyExtent(ExtentRow extent, boolean includePayload) {
         if (extent.isInLog()) {
-            return new RangeReader(inspector.getStore(), context.environment().scheduler())
-                    .readBytes(new StoredRange.Damaged(extent), extent.startOffset(), extent.length())
-                    .length;
+            var reader =
+                    new RangeReader(inspector.getStore(), context.environment().scheduler());
+            // As in the live log, damage to one copy is a problem although another may be intact.
+            var namedCopy =
+                    new StoredRange.Logged(reader.readSection(extent).operations(), List.of((LogKey) extent.chunk()));
+            return reader.readBytes(namedCopy, extent.startOffset(), extent.length()).length;
         }
         return context.chunks().verifyChunk(extent.chunk(), List.of(extent.getLocation()), includePayload);
     }

@@ -5,6 +5,8 @@ import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.metadata.DamagedExtentRow;
+import io.epochstore.core.read.range.ExtentReader;
 import io.epochstore.core.recovery.EpochRecord;
 import java.util.Optional;
 
@@ -24,7 +26,10 @@ public final class RetirementCheck {
                     || mayInheritWithoutLastRecord(inspector.getStore(), journal, bucket)
                     || version.metadata()
                             .scanDamagedExtents()
-                            .anyMatch(extent -> extent.chunk().bucket() == bucket);
+                            .map(DamagedExtentRow::chunk)
+                            .distinct()
+                            .flatMap(key -> ExtentReader.listCopies(inspector.getStore(), key).stream())
+                            .anyMatch(copy -> copy.bucket() == bucket);
         });
     }
 

@@ -2,12 +2,19 @@ package io.epochstore.core.tools.inspect;
 
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.ExtentRow;
+import java.util.List;
 
 /** A contiguous range of a segment in one object. */
 public sealed interface StoredRange {
     ChunkKey getKey();
+
+    /** Returns the keys of all objects that may hold this range. */
+    default List<? extends ChunkKey> listCopies() {
+        return List.of(getKey());
+    }
 
     long getStartOffset();
 
@@ -49,8 +56,13 @@ public sealed interface StoredRange {
         }
     }
 
-    /** A range in the live log. */
-    record Logged(SegmentOperations operations) implements StoredRange {
+    /** A range in a log chunk, which any of {@code copies} may hold. */
+    record Logged(SegmentOperations operations, List<LogKey> copies) implements StoredRange {
+        @Override
+        public List<LogKey> listCopies() {
+            return copies;
+        }
+
         @Override
         public ChunkKey getKey() {
             return operations.header().key();

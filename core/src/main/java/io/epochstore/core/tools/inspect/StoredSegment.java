@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.SegmentInfo;
-import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -110,11 +109,12 @@ public final class StoredSegment {
     }
 
     private void throwUnlessMoved(CorruptObjectException exception, long offset) {
-        if (!exception.isMissing()) {
+        if (!exception.isMissing() && !exception.isRefused()) {
             throw exception;
         }
         inspector.refreshVersion();
-        if (readPage(offset, offset + 1).getFirst().getKey().format().equals(exception.getKey())) {
+        if (readPage(offset, offset + 1).getFirst().listCopies().stream()
+                .anyMatch(copy -> copy.format().equals(exception.getKey()))) {
             throw exception;
         }
     }
@@ -153,7 +153,9 @@ public final class StoredSegment {
                 version.toSnapshot().findSections(segmentId).stream()
                         .map(Snapshot.Section::operations)
                         .filter(part -> part.payloadLength() > 0 && part.getEndOffset() > offset)
-                        .map(StoredRange.Logged::new));
+                        .map(part -> new StoredRange.Logged(
+                                part,
+                                version.journal().listLogCopies(part.header().key()))));
     }
 
     private static Optional<SegmentInfo> findByName(Version version, String name) {
@@ -209,9 +211,8 @@ public final class StoredSegment {
     }
 
     private CompletableFuture<byte[]> startRead(StoredRange range, long offset, int length) {
-        JournalState journal = inspector.getVersion().journal();
+
         return scheduler.fork(
-                "export-read",
-                () -> reader.store().rereadOnFailure(() -> reader.readAnyCopy(range, journal, offset, length)));
+                "export-read", () -> reader.store().rereadOnFailure(() -> reader.readBytes(range, offset, length)));
     }
 }

@@ -6,7 +6,6 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
-import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
@@ -36,6 +35,7 @@ final class ContainerRepair {
     private final Set<ChunkKey> observedDamage = new HashSet<>();
     private RepairOptions options;
     private int lostRaceCount;
+    private Set<ChunkKey> initialFreeKeys = Set.of();
 
     ContainerRepair(
             Supplier<RepairContext> contexts,
@@ -68,7 +68,7 @@ final class ContainerRepair {
 
     /** Returns false if the check must be repeated, for example because damaged metadata has hidden other objects from it. */
     private boolean runAttempt(RepairContext context) {
-        var diagnosis = new Diagnosis(context, checks.get(), options);
+        var diagnosis = new Diagnosis(context, checks.get(), options, this::isUnchanged);
         List<Problem> createdSeals = diagnosis.createMissingSeals();
         if (!createdSeals.isEmpty()) {
             onReport.accept(new RepairReport(
@@ -87,7 +87,7 @@ final class ContainerRepair {
         if (!diagnosis.needsRebuild()) {
             return true;
         }
-        if (waitForCheckpoint(context, diagnosis.findOwnedLogChunks())) {
+        if (waitForCheckpoint(context, diagnosis.findKeysThatAnOwnerResolves())) {
             return false;
         }
         diagnosis.recordDamage();
@@ -108,9 +108,17 @@ final class ContainerRepair {
         return context.isDryRun() || diagnosis.isComplete();
     }
 
+    /** Returns whether nobody has written the container since the first check that found its {@code firstFreeKeys}. */
+    private boolean isUnchanged(Set<ChunkKey> firstFreeKeys) {
+        if (initialFreeKeys.isEmpty()) {
+            initialFreeKeys = firstFreeKeys;
+        }
+        return initialFreeKeys.equals(firstFreeKeys);
+    }
+
     /** A checkpoint by a running owner loses nothing, whereas fencing that owner would discard the last copy. */
-    private boolean waitForCheckpoint(RepairContext context, Set<ChunkKey> damagedLogChunks) {
-        boolean firstObservation = observedDamage.addAll(damagedLogChunks);
+    private boolean waitForCheckpoint(RepairContext context, Set<ChunkKey> damagedKeys) {
+        boolean firstObservation = observedDamage.addAll(damagedKeys);
         if (firstObservation) {
             context.getEnvironment().scheduler().sleep(CHECKPOINT_TIMEOUT);
         }
@@ -164,9 +172,7 @@ final class ContainerRepair {
     private static void commitEpoch(RepairContext context, Rebuild.Result result) {
         ContainerStore store = context.getStore();
         // The search for the latest epoch needs consecutive records, and a slow contender must not claim a lost one.
-        context.getDamage().keySet().stream()
-                .filter(EpochKey.class::isInstance)
-                .forEach(key -> store.createObject(key, Envelope.encode(store.clusterId(), key, new byte[0])));
+        context.getDamage().keySet().stream().filter(EpochKey.class::isInstance).forEach(context::occupyEpochKey);
         new Takeover(store, context.getEnvironment())
                 .claimRebuilt(
                         OWNER_ID,

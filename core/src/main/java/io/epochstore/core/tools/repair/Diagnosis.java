@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The damage that a check finds in one container, together with that which the operator reports. Methods block. */
@@ -43,7 +44,8 @@ final class Diagnosis {
     private final boolean releasesQuarantine;
     private boolean inconsistentRows;
 
-    Diagnosis(RepairContext context, Fsck check, RepairOptions options) {
+    /** Checks the container. An owner that still writes refutes a reported key, so {@code isUnchanged} must accept the first free keys. */
+    Diagnosis(RepairContext context, Fsck check, RepairOptions options, Predicate<Set<ChunkKey>> isUnchanged) {
         this.context = context;
         this.store = context.getStore();
         FsckReport report = check.findDamage(context.getContainerId(), options.reportedKeys());
@@ -57,8 +59,9 @@ final class Diagnosis {
         boolean reported = options.reportedKeys().stream().anyMatch(key -> key.containerId() == store.containerId());
         firstFreeKeys = reported || !damage.isEmpty() ? findFirstFreeKeys() : Set.of();
         findLostEnds(options.reportedKeys());
+        boolean unchanged = isUnchanged.test(firstFreeKeys);
         options.reportedKeys().stream()
-                .filter(key -> firstFreeKeys.contains(key) || lostEnds.contains(key))
+                .filter(key -> (unchanged && firstFreeKeys.contains(key)) || lostEnds.contains(key))
                 .forEach(key -> damage.putIfAbsent(
                         key, new Problem(Problem.Type.MISSING, key.format(), "the operator reported it")));
     }
@@ -81,10 +84,10 @@ final class Diagnosis {
         return damage.keySet().stream().noneMatch(firstFreeKeys::contains);
     }
 
-    /** Returns the damaged log chunks of the latest epoch, whose owner may still have them in memory. */
-    Set<ChunkKey> findOwnedLogChunks() {
+    /** Returns the damaged log chunks of the latest epoch, which its owner may have in memory, and the reported free keys. */
+    Set<ChunkKey> findKeysThatAnOwnerResolves() {
         return damage.keySet().stream()
-                .filter(key -> key instanceof LogKey && !store.isSuperseded(key.epoch()))
+                .filter(key -> key instanceof LogKey ? !store.isSuperseded(key.epoch()) : firstFreeKeys.contains(key))
                 .collect(Collectors.toSet());
     }
 

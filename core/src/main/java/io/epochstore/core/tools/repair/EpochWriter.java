@@ -24,6 +24,7 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Writes the chunks of the epoch that a repair is about to claim. In a dry run it writes nothing. Not thread-safe.
@@ -35,7 +36,14 @@ final class EpochWriter {
     private static final long MIN_FIRST_NUMBER = 1L << 40;
     private static final long MAX_FIRST_NUMBER = 1L << 56;
 
-    private record Copy(SegmentChunkKey key, List<ByteSource> parts) {}
+    /** Larger copies are written one at a time, which bounds the memory. */
+    private static final int MAX_PARALLEL_COPY_BYTES = 16 << 20;
+
+    private record Copy(SegmentChunkKey key, List<ByteSource> parts) {
+        boolean isLarge() {
+            return parts.getLast().endOffset() - key.startOffset() > MAX_PARALLEL_COPY_BYTES;
+        }
+    }
 
     private final RepairContext context;
     private final long epoch;
@@ -74,7 +82,9 @@ final class EpochWriter {
     void writeExtents(Iterator<ExtentRow> extents) {
         writeRows(Iterators.transform(extents, RowCodec::encodeExtent));
         if (!context.isDryRun()) {
-            context.forEachInParallel(copies, this::writeCopy);
+            context.forEachInParallel(
+                    copies.stream().filter(Predicate.not(Copy::isLarge)).toList(), this::writeCopy);
+            copies.stream().filter(Copy::isLarge).forEach(this::writeCopy);
         }
     }
 

@@ -6,9 +6,11 @@ import com.google.common.collect.Streams;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.read.range.ExtentReader;
 import io.epochstore.core.tools.fsck.LostRanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,7 +64,7 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
             List<EvidencePages.Page> livePages = new ArrayList<>();
             for (EvidencePages.Page page : pageGroups.next()) {
                 if (findOwningSegment(page)
-                        .filter(segment -> !segment.isDeleted())
+                        .filter(segment -> !segment.isDeleted() && confirmExistence(segment, page))
                         .isPresent()) {
                     livePages.add(page);
                 } else {
@@ -95,8 +97,13 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
     @Override
     public void dropSource(ByteSource source) {
         if (source.role() != ByteSource.Role.LOST && !(source.getKey() instanceof PackKey)) {
-            disposal.discardObject(source.getKey());
+            source.range().listCopies().forEach(disposal::discardObject);
         }
+    }
+
+    @Override
+    public long findFirstUnknownOffset(long segmentId) {
+        return resolver.findFirstUnknownOffset(segmentId);
     }
 
     /** Marked bytes do not show that their segment still exists. */
@@ -108,8 +115,21 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
                         : Optional.empty());
     }
 
+    /** Returns false while only obsolete rows show {@code segment}, and deletes it if none of its pages has live bytes. */
+    private boolean confirmExistence(SegmentDraft segment, EvidencePages.Page page) {
+        segment.setObsolete(segment.isObsolete() && !hasLiveBytes(page));
+        if (segment.isObsolete() && page.isLast()) {
+            segment.markDeleted();
+        }
+        return !segment.isObsolete();
+    }
+
     private boolean hasLiveBytes(EvidencePages.Page page) {
-        return page.rows().stream().anyMatch(EvidencePages.SurvivingExtent::exact)
+        return page.rows().stream()
+                        .anyMatch(extent -> extent.exact()
+                                || (extent.row().isInLog()
+                                        && extent.listed()
+                                        && !disposal.isDead(extent.row().chunk())))
                 || streamUnmarkedKeys(page).findAny().isPresent();
     }
 
@@ -129,6 +149,9 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
         }
         Stream.concat(page.streamReferencedKeys(), page.segmentChunks().stream())
                 .filter(key -> !(key instanceof PackKey))
+                .flatMap(key -> key instanceof LogKey slot
+                        ? ExtentReader.listCopies(context.getStore(), slot).stream()
+                        : Stream.of(key))
                 .forEach(disposal::discardObject);
     }
 

@@ -2,12 +2,14 @@ package io.epochstore.core.tools.repair;
 
 import com.google.common.collect.Lists;
 import io.epochstore.core.format.journal.GarbageRange;
+import io.epochstore.core.format.journal.InheritedChunks;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.LogRange;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
@@ -49,6 +51,7 @@ final class JournalSalvage {
     private final List<ChunkKey> lostKeys = new ArrayList<>();
     private final List<ChunkKey> undecidedLogKeys = new ArrayList<>();
     private JournalState state;
+    private LostPublications publications = new LostPublications();
 
     /** Table chunks from this epoch on may be live although no surviving record names them. */
     private long firstUnrecordedEpoch = Long.MAX_VALUE;
@@ -61,14 +64,22 @@ final class JournalSalvage {
     JournalSalvage(RepairContext context, long epoch) {
         this.context = context;
         this.epoch = epoch;
+
         slots = SurvivingSlots.listJournal(context, epoch);
+        readLastSlots();
+        boolean unconfirmed = !slots.hasWrittenSlot() && readFirstVersion().isEmpty();
+        Optional<JournalState> previousVersion = unconfirmed ? fencePreviousEpoch() : Optional.empty();
         endOffset = sealJournal();
+        if (unconfirmed && slots.hasWrittenSlot()) {
+            throw new FencedException(
+                    slots.getKey(JournalState.FIRST_SLOT), "a claimant confirmed the epoch during the repair");
+        }
         state = findLatestSnapshot()
-                .or(() -> context.readEpochRecord(epoch)
-                        .filter(found -> !context.isDamaged(found.getKey()))
-                        .map(EpochRecord::snapshot))
-                .orElseGet(this::reconstructFirstVersion);
+                .or(this::readFirstVersion)
+                .orElseGet(() -> reconstructFirstVersion(previousVersion));
         LongStream.range(state.offset() + 1, endOffset).forEach(this::replaySlot);
+        // The first slot excludes a second claimant, so it must stay occupied.
+        var _ = slots.trySeal(JournalState.FIRST_SLOT);
     }
 
     /** Returns the highest epoch that has a record or a slot, or 0. Blocks. */
@@ -123,6 +134,10 @@ final class JournalSalvage {
         return undecidedLogKeys;
     }
 
+    LostPublications getPublications() {
+        return publications;
+    }
+
     boolean isMarked(ChunkKey key) {
         return state.isMarked(key) || removedRanges.stream().anyMatch(range -> range.contains(key));
     }
@@ -139,13 +154,45 @@ final class JournalSalvage {
         return !isMarked(key) && (intentsAtLoss.contains(key) || key.epoch() >= firstUnrecordedEpoch);
     }
 
-    private long sealJournal() {
+    private Optional<JournalState> readFirstVersion() {
+        return context.readEpochRecord(epoch)
+                .filter(found -> !context.isDamaged(found.getKey()))
+                .map(EpochRecord::snapshot);
+    }
+
+    /**
+     * Nothing shows that {@code epoch} was ever claimed, so the previous owner may still serve. Fences that owner and all
+     * contenders for {@code epoch}, and returns the last version of the previous epoch, if there is one.
+     */
+    private Optional<JournalState> fencePreviousEpoch() {
+        Optional<JournalState> lastVersion = Optional.empty();
+        if (epoch > Format.FIRST_EPOCH) {
+            var previous = new JournalSalvage(context, epoch - 1);
+            var _ = new LogSalvage(context, previous);
+            publications = previous.publications;
+            removedRanges.addAll(previous.removedRanges);
+            firstUnrecordedEpoch = previous.firstUnrecordedEpoch;
+            lastVersion = Optional.of(previous.state);
+        }
+        // A contender that created the record now could choose other buckets than those which the repair seals.
+        var key = new EpochKey(context.getContainerId(), epoch);
+        context.occupyEpochKey(key);
+        if (EpochRecord.readIfIntact(context.getStore(), epoch).isPresent()) {
+            throw new FencedException(key, "another contender claimed the epoch");
+        }
+        return lastVersion;
+    }
+
+    private void readLastSlots() {
         for (List<Long> offsets :
                 Lists.partition(List.copyOf(slots.getStoredOffsets().reversed()), Format.SNAPSHOT_INTERVAL)) {
             if (offsets.getFirst() >= slots.getTailOffset()) {
                 slots.readSlots(offsets);
             }
         }
+    }
+
+    private long sealJournal() {
         long offset;
         do {
             offset = Math.max(JournalState.FIRST_SLOT, slots.getTailOffset());
@@ -166,50 +213,95 @@ final class JournalSalvage {
         return Optional.empty();
     }
 
-    /** Extends the latest intact epoch record by the committed log of each epoch since. */
-    private JournalState reconstructFirstVersion() {
+    /** Extends {@code previousVersion}, or else the latest intact epoch record, by the committed log of each epoch since. */
+    private JournalState reconstructFirstVersion(Optional<JournalState> previousVersion) {
         JournalState initial = JournalState.createInitial(context.getContainerId());
         if (epoch == Format.FIRST_EPOCH) {
             return initial;
         }
-        JournalState base = LongStream.iterate(
-                        epoch - 1, earlier -> earlier > Format.FIRST_EPOCH, earlier -> earlier - 1)
-                .mapToObj(context::readEpochRecord)
-                .flatMap(Optional::stream)
-                .map(EpochRecord::snapshot)
-                .findFirst()
+        JournalState base = previousVersion
+                .or(() -> LongStream.iterate(epoch - 1, earlier -> earlier > Format.FIRST_EPOCH, earlier -> earlier - 1)
+                        .mapToObj(context::readEpochRecord)
+                        .flatMap(Optional::stream)
+                        .map(EpochRecord::snapshot)
+                        .findFirst())
                 .orElse(initial);
+        var recordKey = new EpochKey(context.getContainerId(), epoch);
+        lostKeys.add(recordKey);
+        firstUnrecordedEpoch = Math.min(firstUnrecordedEpoch, base.epoch());
+        Optional<InheritedChunks> inherited = findDelta(JournalState.FIRST_SLOT).flatMap(InheritedChunks::findIn);
+        if (previousVersion.isEmpty() && findDelta(JournalState.FIRST_SLOT).isEmpty()) {
+            publications.addLostTableList();
+        }
+        inheritedLogExact = inherited.isPresent();
+        if (previousVersion.isEmpty() && inherited.isEmpty()) {
+            publications.addOutdatedTables(base.tables());
+        }
         List<LogRange> inheritedLog = new ArrayList<>(base.inheritedLog());
         LongStream.range(base.epoch(), epoch)
-                .forEach(fenced -> findCommittedLog(fenced).ifPresent(inheritedLog::add));
-        lostKeys.add(new EpochKey(context.getContainerId(), epoch));
-        firstUnrecordedEpoch = base.epoch();
-        inheritedLogExact = false;
+                .forEach(fenced -> findCommittedLog(fenced, inherited).ifPresent(inheritedLog::add));
         return new JournalState(
-                base.containerId(), epoch, 0, base.tables(), inheritedLog, 0, List.of(), base.garbage());
+                base.containerId(),
+                epoch,
+                0,
+                inherited.map(InheritedChunks::tables).orElse(base.tables()),
+                inherited.map(chunks -> chunks.selectLiveLog(inheritedLog)).orElse(inheritedLog),
+                0,
+                List.of(),
+                base.garbage());
     }
 
     /** The log ends at its lowest seal, except one that a slow contender put in a slot that was committed and collected. */
-    private Optional<LogRange> findCommittedLog(long fencedEpoch) {
+    private Optional<LogRange> findCommittedLog(long fencedEpoch, Optional<InheritedChunks> inherited) {
         SurvivingSlots<StoredLogHeader> log = SurvivingSlots.listLog(context, fencedEpoch);
         log.readSlots(log.getStoredOffsets());
-        long logEnd = Objects.requireNonNullElse(log.getSeals().ceiling(log.getProvenOffset()), log.getTailOffset());
+        long minLogEnd = Math.max(
+                log.getReportedOffset(),
+                inherited.map(chunks -> chunks.getMinLogEnd(fencedEpoch)).orElse(0L));
+        long logEnd =
+                Objects.requireNonNullElse(log.getSeals().ceiling(minLogEnd), Math.max(minLogEnd, log.getTailOffset()));
         log.getStoredOffsets().tailSet(logEnd).stream()
                 .filter(log::isWritten)
                 .map(log::getKey)
                 .forEach(undecidedLogKeys::add);
-        return log.getStoredOffsets().headSet(logEnd).stream()
-                .filter(offset -> log.isWritten(offset) && offset >= logEnd - LogSalvage.MAX_LIVE_SLOTS)
-                .findFirst()
-                .map(offset -> new LogRange(
-                        fencedEpoch, offset, logEnd, Lists.transform(log.listCopies(offset), ChunkKey::bucket)));
+        Optional<Long> startOffset = inherited.isPresent() && logEnd > 0
+                ? Optional.of(0L)
+                : log.getStoredOffsets().headSet(logEnd).stream()
+                        .filter(offset -> log.isWritten(offset) && offset >= logEnd - LogSalvage.MAX_LIVE_SLOTS)
+                        .findFirst();
+        return startOffset.map(offset ->
+                new LogRange(fencedEpoch, offset, logEnd, Lists.transform(log.listCopies(offset), ChunkKey::bucket)));
+    }
+
+    private Optional<JournalRecord.Delta> findDelta(long offset) {
+        return slots.findContent(offset).orElse(null) instanceof JournalRecord.Delta delta
+                ? Optional.of(delta)
+                : Optional.empty();
+    }
+
+    /** Returns the table key that the last flush below {@code limitOffset} reserved for the next one. Blocks. */
+    private Optional<ChunkKey> findReservedKey(long limitOffset) {
+        for (long offset = limitOffset - 1; offset > JournalState.FIRST_SLOT; offset--) {
+            slots.readSlots(List.of(offset));
+            Optional<ChunkKey> key = findDelta(offset).flatMap(LostPublications::findReservedKey);
+            if (key.isPresent()) {
+                return key;
+            }
+        }
+        return Optional.empty();
     }
 
     private void replaySlot(long offset) {
-        if (slots.findContent(offset).orElse(null) instanceof JournalRecord.Delta delta
-                && !context.isDamaged(slots.getKey(offset))) {
-            delta.edits().forEach(edit -> replayEdit(edit, delta.timeMillis()));
+        Optional<JournalRecord.Delta> delta = findDelta(offset).filter(_ -> !context.isDamaged(slots.getKey(offset)));
+        if (delta.isPresent()) {
+            for (JournalEdit edit : delta.get().edits()) {
+                publications.addSurvivingEdit(edit, state);
+                replayEdit(edit, delta.get().timeMillis());
+            }
             return;
+        }
+        if (offset > JournalState.FIRST_SLOT) {
+            publications.addLostRecord(state, () -> findReservedKey(offset));
         }
         if (!lostKeys.isEmpty()) {
             firstUnrecordedEpoch = Math.min(firstUnrecordedEpoch, epoch);

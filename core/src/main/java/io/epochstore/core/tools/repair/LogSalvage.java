@@ -1,5 +1,7 @@
 package io.epochstore.core.tools.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.LogRange;
@@ -8,7 +10,6 @@ import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
-import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.log.LogChunk;
 import io.epochstore.core.format.log.LogHeader;
@@ -16,8 +17,9 @@ import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.recovery.EpochRecord;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -48,6 +50,7 @@ final class LogSalvage {
     private final SurvivingSlots<StoredLogHeader> slots;
     private final List<Entry> entries = new ArrayList<>();
     private final List<SystemChunkKey> additionalSeals = new ArrayList<>();
+    private final Map<LogKey, List<LogKey>> copiesByKey = new LinkedHashMap<>();
     private final long endOffset;
 
     /** Blocks. Afterwards the owner of the journal's epoch can acknowledge nothing more. */
@@ -57,11 +60,13 @@ final class LogSalvage {
         slots = SurvivingSlots.listLog(context, state.epoch());
         slots.readSlots(slots.getStoredOffsets().tailSet(state.logStart()));
         boolean exact = journal.isLogStartExact(state.epoch());
-        long firstSeal = sealFirstFreeSlot(state.logStart());
+        // A slot that the operator has reported as lost may instead be the next one of a running owner.
+        long lowestSeal = sealFirstFreeSlot(state.logStart());
+        long firstSeal = sealFirstFreeSlot(Math.max(lowestSeal, slots.getReportedOffset()));
         boolean tailLost = firstSeal > state.logStart() && !slots.isWritten(firstSeal - 1);
         long lastSeal = slots.isSealedByOwner() || (exact && !tailLost) ? firstSeal : sealAllFreeSlots(firstSeal);
         endOffset = exact ? firstSeal : lastSeal;
-        slots.getSeals().subSet(firstSeal, lastSeal + 1).stream()
+        slots.getSeals().subSet(lowestSeal, lastSeal + 1).stream()
                 .filter(offset -> offset != endOffset && offset >= slots.getProvenOffset())
                 .forEach(offset -> additionalSeals.addAll(slots.listSealCopies(offset)));
         for (LogRange range : state.inheritedLog()) {
@@ -86,6 +91,21 @@ final class LogSalvage {
     /** Returns the other seals that must be permanent, because any of them may be the one that fences the owner. */
     List<SystemChunkKey> getAdditionalSeals() {
         return additionalSeals;
+    }
+
+    /** Returns the keys that may hold the chunk of {@code header}, which this class has read. */
+    List<LogKey> listCopies(LogHeader header) {
+        return requireNonNull(copiesByKey.get(header.key()));
+    }
+
+    /** Returns every copy of the written slots that this class has read. */
+    Set<LogKey> getWrittenKeys() {
+        return copiesByKey.keySet();
+    }
+
+    /** Returns whether a committed slot is absent that no surviving journal record has checkpointed. */
+    boolean hasCollectedSlot() {
+        return entries.stream().anyMatch(entry -> entry instanceof Vacant vacant && vacant.committed());
     }
 
     List<LogHeader> getHeaders() {
@@ -144,6 +164,7 @@ final class LogSalvage {
         SurvivingSlots<StoredLogHeader> log = SurvivingSlots.listLog(context, epoch);
         Set<Long> offsets = log.getStoredOffsets().headSet(limitOffset);
         log.readSlots(offsets);
+        offsets.forEach(offset -> addCopies(log, offset));
         return offsets.stream()
                 .flatMap(offset -> log.findContent(offset).stream())
                 .map(StoredLogHeader::header);
@@ -171,46 +192,34 @@ final class LogSalvage {
         } else {
             log.readSlots(LongStream.range(startOffset, limitOffset).boxed().toList());
         }
+        LongStream.range(startOffset, limitOffset).forEach(offset -> addCopies(log, offset));
         entries.addAll(context.mapInParallel(
                 LongStream.range(startOffset, limitOffset).boxed().toList(), offset -> readEntry(log, offset, exact)));
+    }
+
+    private void addCopies(SurvivingSlots<StoredLogHeader> log, long offset) {
+        if (log.isWritten(offset)) {
+            List<LogKey> copies =
+                    log.listCopies(offset).stream().map(LogKey.class::cast).toList();
+            copies.forEach(copy -> copiesByKey.put(copy, copies));
+        }
     }
 
     private Entry readEntry(SurvivingSlots<StoredLogHeader> log, long offset, boolean exact) {
         Optional<StoredLogHeader> stored = log.findContent(offset);
         if (stored.isPresent()) {
-            return new Intact(
-                    selectIntactCopy(stored.get().header(), log.listCopies(offset)),
-                    stored.get().creationTimeMillis());
+            verifyPayloads(stored.get().header());
+            return new Intact(stored.get().header(), stored.get().creationTimeMillis());
         }
         return exact || log.isWritten(offset)
                 ? new Lost(log.getKey(offset))
-                : new Vacant(log.getKey(offset), !log.equals(slots) || offset < log.getProvenOffset());
+                : new Vacant(log.getKey(offset), !log.equals(slots) || offset < log.getReportedOffset());
     }
 
-    /** Returns the header of one of {@code copies} whose payloads are intact, or else {@code header}. */
-    private LogHeader selectIntactCopy(LogHeader header, List<? extends SystemChunkKey> copies) {
-        Stream<LogHeader> otherHeaders = copies.stream()
-                .filter(copy -> !copy.equals(header.key()))
-                .sorted(Comparator.comparing(
-                        copy -> !context.getStore().buckets().isReachable(copy.bucket())))
-                .flatMap(copy -> readHeader((LogKey) copy).stream());
-        return hasIntactPayloads(header)
-                ? header
-                : otherHeaders.filter(this::hasIntactPayloads).findFirst().orElse(header);
-    }
-
-    private Optional<LogHeader> readHeader(LogKey copy) {
-        return context.tryRead(() -> new LogReader(context.getStore()).readSlot(copy))
-                                .orElse(null)
-                        instanceof Slot.Written<StoredLogHeader> written
-                ? Optional.of(written.content().header())
-                : Optional.empty();
-    }
-
-    private boolean hasIntactPayloads(LogHeader header) {
-        Optional<LogChunk> chunk = context.tryRead(() -> new LogReader(context.getStore()).readChunk(header))
-                .flatMap(found -> found);
-        chunk.ifPresent(LogChunk::close);
-        return chunk.isPresent();
+    /** Records the damage of the copy that {@code header} was read from, so that its appends are read one by one. */
+    private void verifyPayloads(LogHeader header) {
+        context.tryRead(() -> new LogReader(context.getStore()).readChunk(header))
+                .flatMap(found -> found)
+                .ifPresent(LogChunk::close);
     }
 }

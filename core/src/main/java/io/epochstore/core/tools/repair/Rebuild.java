@@ -75,7 +75,7 @@ final class Rebuild {
         journal = new JournalSalvage(context, fencedEpoch);
         log = new LogSalvage(context, journal);
         inventory = new Inventory(context, fencedEpoch);
-        tables = new TableSalvage(context, journal, inventory);
+        tables = new TableSalvage(context, journal, log, inventory, options.tables());
         writer = new EpochWriter(context, fencedEpoch + 1, options.tables());
         output = writer.newBatch();
         segments = new SegmentDrafts(tables);
@@ -83,6 +83,7 @@ final class Rebuild {
         replay = new LogReplay(context, segments, writers, output);
         replay.replayLog(log, rows, journal.getCheckpointedLogEnd());
         segments.deleteSupersededSegments();
+        segments.distrustAgeLimits();
         disposal = new Disposal(context, journal, tables, rows, inventory);
     }
 
@@ -129,7 +130,7 @@ final class Rebuild {
 
     private ExtentRebuilder createExtentRebuilder(Set<String> unreliableKeys) {
         var resolver = new SourceResolver(
-                context, disposal, key -> !unreliableKeys.isEmpty() && unreliableKeys.contains(key.format()));
+                context, disposal, log, key -> !unreliableKeys.isEmpty() && unreliableKeys.contains(key.format()));
         if (!inventory.isComplete()) {
             // Intact metadata names every other copy of a damaged object's bytes.
             Streams.concat(

@@ -4,6 +4,7 @@ import io.epochstore.core.format.layout.BackoffRereader;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.recovery.EpochRecord;
@@ -84,8 +85,11 @@ final class RepairContext {
         return store.getTimeMillis(environment.clock());
     }
 
-    /** Records {@code failure}, or throws it if it names no single object, since no repair can then isolate it. */
+    /** Records {@code failure}. Throws it if the object may be intact, or if it names no single object that a repair could isolate. */
     void addDamage(CorruptObjectException failure) {
+        if (failure.isRefused()) {
+            throw failure;
+        }
         damage.putIfAbsent(ChunkKey.parse(failure.getKey()).orElseThrow(() -> failure), failure);
     }
 
@@ -129,6 +133,13 @@ final class RepairContext {
         return tryRead(() -> EpochRecord.read(store, epoch)
                 .orElseThrow(() -> CorruptObjectException.forMissingObject(
                         new EpochKey(getContainerId(), epoch), "epoch records are permanent")));
+    }
+
+    /** Creates a placeholder unless {@code key} exists, so that no contender can claim its epoch. A dry run creates none. */
+    void occupyEpochKey(ChunkKey key) {
+        if (!dryRun) {
+            var _ = store.createObject(key, Envelope.encode(store.clusterId(), key, new byte[0]));
+        }
     }
 
     /** Passes each key of the layout under {@code prefix} to {@code action}, with the size of its object. */

@@ -34,6 +34,7 @@ public record RepairReport(
      * @param nameLost whether {@code name} is a substitute
      * @param tailUncertain whether appends from {@code length} on, or a seal, may be lost
      * @param startUncertain whether a truncation or the segment's deletion may be lost
+     * @param assumedTruncatedBytes the bytes before {@code startOffset} that no chunk holds, and whose truncation no row proves
      * @param writersUncertain whether a writer's last sequence may be too low
      * @param sealedByRepair whether the segment was open, and is now sealed
      * @param clearedRetention the last known policy, if it may be outdated and was therefore removed
@@ -46,6 +47,7 @@ public record RepairReport(
             boolean nameLost,
             boolean tailUncertain,
             boolean startUncertain,
+            long assumedTruncatedBytes,
             boolean writersUncertain,
             boolean sealedByRepair,
             @Nullable RetentionPolicy clearedRetention) {}

@@ -44,6 +44,9 @@ final class SegmentCover {
 
         /** Takes a source that no extent references. */
         void dropSource(ByteSource source);
+
+        /** Returns the lowest offset that a stored chunk may hold without being a source, or {@link Long#MAX_VALUE}. */
+        long findFirstUnknownOffset(long segmentId);
     }
 
     private final SegmentDraft segment;
@@ -116,8 +119,8 @@ final class SegmentCover {
         long firstLiveOffset = sources.stream()
                 .filter(source -> source.role() != Role.FALLBACK && source.endOffset() > offset)
                 .mapToLong(ByteSource::startOffset)
-                .reduce(limitOffset, Math::min);
-        segment.raiseStartOffset(firstLiveOffset);
+                .reduce(Math.min(limitOffset, output.findFirstUnknownOffset(segment.getId())), Math::min);
+        segment.assumeTruncation(firstLiveOffset);
         offset = segment.getStartOffset();
     }
 
@@ -189,7 +192,9 @@ final class SegmentCover {
     private void addCopy(ByteSource part) {
         pendingCopy.add(part);
         offset = part.endOffset();
-        if (offset - pendingCopy.getFirst().startOffset() >= TARGET_COPY_BYTES) {
+        // Retention truncates at the end of an extent, so a copy ends only where its source does, between two appends.
+        if (offset == part.range().getEndOffset()
+                && offset - pendingCopy.getFirst().startOffset() >= TARGET_COPY_BYTES) {
             finishCopy();
         }
     }

@@ -36,6 +36,8 @@ final class SegmentDraft {
     private @Nullable ChunkKey lossCause;
     private @Nullable String name;
     private boolean nameLost;
+    private boolean obsolete;
+    private long assumedTruncatedBytes;
     private long creationToken;
     private SegmentRow.State state = SegmentRow.State.OPEN;
     private long startOffset;
@@ -72,6 +74,19 @@ final class SegmentDraft {
 
     boolean isDeleted() {
         return state == SegmentRow.State.DELETED;
+    }
+
+    /** Returns whether only obsolete table chunks describe the segment. They can outlive the tombstone of its deletion. */
+    boolean isObsolete() {
+        return obsolete;
+    }
+
+    void setObsolete(boolean onlyInObsoleteChunks) {
+        obsolete = onlyInObsoleteChunks;
+    }
+
+    boolean hasAgeLimit() {
+        return retention.maxAgeMillis() > 0;
     }
 
     boolean isUncertain(Uncertainty uncertainty) {
@@ -115,6 +130,12 @@ final class SegmentDraft {
         raiseLength(offset);
     }
 
+    /** Raises the start offset to {@code offset}, below which no chunk remains, although no row proves that truncation. */
+    void assumeTruncation(long offset) {
+        assumedTruncatedBytes += Math.max(0, offset - startOffset);
+        raiseStartOffset(offset);
+    }
+
     /** Records that the segment has reached {@code minLength}, by appends whose writers are unknown. */
     void raiseLength(long minLength) {
         if (minLength > length) {
@@ -141,6 +162,7 @@ final class SegmentDraft {
 
     /** Applies {@code section}. Every later section of the live log must follow. */
     void replaySection(SegmentOperations section) {
+        obsolete = false;
         if (section.payloadLength() > 0) {
             raiseLength(section.startOffset());
             recordAppend(section.getEndOffset(), section.header().commitTimeMillis());
@@ -177,6 +199,7 @@ final class SegmentDraft {
                 nameLost,
                 isUncertain(Uncertainty.TAIL),
                 isUncertain(Uncertainty.START),
+                assumedTruncatedBytes,
                 isUncertain(Uncertainty.WRITERS),
                 needsSeal(),
                 isUncertain(Uncertainty.RETENTION) ? retention : null));

@@ -2,6 +2,7 @@ package io.epochstore.core.tools.repair;
 
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.tools.repair.SegmentDraft.Uncertainty;
 import java.util.HashSet;
@@ -102,6 +103,14 @@ final class SegmentDrafts {
 
     boolean hasLostLogChunk() {
         return lostLogChunk != null;
+    }
+
+    /** Without the suspect intervals of commit times, an age limit could remove bytes early. */
+    void distrustAgeLimits() {
+        tables.findLossCause(Table.COUNTERS.encodeKey(Counter.SUSPECT_INTERVAL_CODE))
+                .ifPresent(cause -> segments.values().stream()
+                        .filter(SegmentDraft::hasAgeLimit)
+                        .forEach(segment -> segment.addUncertainties(cause, Uncertainty.RETENTION)));
     }
 
     /** A name is reused only after a deletion, so of the segments with one name, all but the newest are deleted. */

@@ -3,6 +3,7 @@ package io.epochstore.core.tools.repair;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.JournalKey;
@@ -40,13 +41,14 @@ final class SlotDisposal {
         List<SystemChunkKey> seals = listPermanentSeals(journal, log);
         SystemChunkKey firstSlot = journal.getSlots().getKey(JournalState.FIRST_SLOT);
         seals.forEach(this::acceptDamagedSeal);
+        acceptDamagedSeal(firstSlot);
         log.getAdditionalSeals().forEach(key -> disposal.keepPermanently(key, "it may fence the log's owner"));
         Stream.of(journal.getSlots(), log.getSlots())
                 .flatMap(
                         slots -> slots.getStoredOffsets().stream().flatMap(offset -> slots.listCopies(offset).stream()))
                 .filter(key -> !seals.contains(key) && !key.equals(firstSlot))
                 .forEach(disposal::discardObject);
-        log.getHeaders().forEach(header -> disposal.discardObject(header.key()));
+        log.getWrittenKeys().forEach(disposal::discardObject);
     }
 
     /** Handles the damaged records and seals, and the listed slots, of the epochs before {@code latestEpoch}. Blocks. */
@@ -98,8 +100,11 @@ final class SlotDisposal {
     private void acceptLostSuccessor(long epoch) {
         EpochKey successor = getSuccessorKey(epoch);
         disposal.keepPermanently(successor, "it stands for a lost epoch record");
-        for (SurvivingSlots<?> slots :
-                List.of(SurvivingSlots.listJournal(context, epoch), SurvivingSlots.listLog(context, epoch))) {
+        SurvivingSlots<JournalRecord> journal = SurvivingSlots.listJournal(context, epoch);
+        if (journal.getStoredOffsets().contains(JournalState.FIRST_SLOT)) {
+            disposal.keepPermanently(journal.getKey(JournalState.FIRST_SLOT), "it excludes a second claimant");
+        }
+        for (SurvivingSlots<?> slots : List.of(journal, SurvivingSlots.listLog(context, epoch))) {
             slots.readSlots(slots.getStoredOffsets());
             slots.getSeals().tailSet(slots.getProvenOffset()).stream()
                     .flatMap(offset -> slots.listSealCopies(offset).stream())

@@ -4,7 +4,7 @@ import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.chunk.ChunkReader;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
-import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.TimeIndex;
@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,13 +27,16 @@ final class SourceResolver {
 
     private final RepairContext context;
     private final Disposal disposal;
+    private final LogSalvage log;
     private final Predicate<ChunkKey> isUnreliable;
     private final RangeReader reader;
+    private final Set<ChunkKey> corruptFooterKeys = ConcurrentHashMap.newKeySet();
 
     /** Creates a resolver that verifies the payload of each damaged chunk, and of each for which {@code isUnreliable} holds. */
-    SourceResolver(RepairContext context, Disposal disposal, Predicate<ChunkKey> isUnreliable) {
+    SourceResolver(RepairContext context, Disposal disposal, LogSalvage log, Predicate<ChunkKey> isUnreliable) {
         this.context = context;
         this.disposal = disposal;
+        this.log = log;
         this.isUnreliable = isUnreliable.or(context::isDamaged);
         this.reader =
                 new RangeReader(context.getStore(), context.getEnvironment().scheduler());
@@ -74,10 +78,20 @@ final class SourceResolver {
                     .rereadOnFailure(() -> new ChunkReader(context.getStore(), reader.scheduler()).readFooter(key));
         } catch (CorruptObjectException failure) {
             if (!failure.isMissing() && !disposal.isDead(key)) {
+                corruptFooterKeys.add(key);
                 context.addDamage(failure);
             }
             return List.of();
         }
+    }
+
+    /** Returns the lowest offset of {@code segmentId} that an unmarked chunk with a corrupt footer may hold, of those read so far. */
+    long findFirstUnknownOffset(long segmentId) {
+        return corruptFooterKeys.stream()
+                .filter(key -> !(key instanceof SegmentChunkKey chunk) || chunk.segmentId() == segmentId)
+                .mapToLong(key -> key instanceof SegmentChunkKey chunk ? chunk.startOffset() : 0)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private List<ByteSource> resolveRow(EvidencePages.SurvivingExtent extent) {
@@ -89,8 +103,7 @@ final class SourceResolver {
             return row.isLost()
                     ? unreadable
                     : context.tryRead(() -> reader.readSection(row))
-                            .map(section ->
-                                    verifySource(ByteSource.of(new StoredRange.Logged(section), Role.RELOCATED, times)))
+                            .map(section -> verifySource(ByteSource.of(section, Role.RELOCATED, times)))
                             .orElse(unreadable);
         }
         if (!extent.exact() && !extent.listed() && !context.isDamaged(row.chunk()) && !isStored(row.chunk())) {
@@ -107,7 +120,7 @@ final class SourceResolver {
 
     private List<ByteSource> resolveSection(SegmentOperations section) {
         return verifySource(ByteSource.of(
-                new StoredRange.Logged(section),
+                new StoredRange.Logged(section, log.listCopies(section.header())),
                 disposal.isDead(section.header().key()) ? Role.FALLBACK : Role.RELOCATED,
                 Optional.of(
                         TimeIndex.of(section.getEndOffset(), section.header().commitTimeMillis()))));
@@ -123,7 +136,7 @@ final class SourceResolver {
 
     /** Splits a source in an unreliable chunk into its readable parts. */
     private List<ByteSource> verifySource(ByteSource source) {
-        if (!isUnreliable.test(source.getKey())) {
+        if (source.range().listCopies().stream().noneMatch(isUnreliable)) {
             return List.of(source);
         }
         List<ByteSource> parts = new ArrayList<>();
@@ -150,7 +163,7 @@ final class SourceResolver {
                 if (source.role() != Role.FALLBACK) {
                     context.addDamage(failure);
                 }
-                divisible &= !failure.isMissing();
+                divisible &= !failure.isMissing() && !failure.isRefused();
             }
         }
         if (divisible) {
@@ -161,11 +174,8 @@ final class SourceResolver {
     }
 
     private static List<Long> listChecksumBoundaries(StoredRange range) {
-        Stream<Long> startOffsets = range instanceof StoredRange.Logged(SegmentOperations section)
-                ? section.decodeOperations().stream()
-                        .flatMap(operation -> operation instanceof LogOperation.AppendData append
-                                ? Stream.of(append.offset())
-                                : Stream.empty())
+        Stream<Long> startOffsets = range instanceof StoredRange.Logged logged
+                ? logged.operations().streamAppendOffsets().boxed()
                 : Stream.iterate(
                         range.getStartOffset(),
                         offset -> offset < range.getEndOffset(),

@@ -15,10 +15,12 @@ import io.epochstore.core.format.table.Row;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The surviving rows of all tables except the extents, which do not fit in memory. Not thread-safe. */
@@ -36,6 +38,10 @@ final class SurvivingRows {
     private final Map<PackKey, List<PackRow>> packPages = new LinkedHashMap<>();
     private final Map<ChunkKey, GarbageRow> garbage = new LinkedHashMap<>();
     private final List<QuarantineRow> quarantine = new ArrayList<>();
+
+    /** The segments of which a chunk that may be live has a row. */
+    private final Set<Long> recordedIds = new HashSet<>();
+
     private long nextSerial = 1;
     private long lastCommitTimeMillis;
 
@@ -49,6 +55,7 @@ final class SurvivingRows {
         this.output = output;
         tables.iterateEntries(table -> table != Table.EXTENTS).forEachRemaining(this::addEntry);
         applyNames();
+        segments.listLiveSegments().forEach(segment -> segment.setObsolete(!recordedIds.contains(segment.getId())));
         segments.setRecordedSerialLimit(nextSerial);
     }
 
@@ -74,7 +81,11 @@ final class SurvivingRows {
     }
 
     private void addEntry(TableSalvage.Entry entry) {
-        switch (Table.ofKey(entry.getKey())) {
+        Table table = Table.ofKey(entry.getKey());
+        if (table == Table.SEGMENTS || table == Table.SEGMENT_PROGRESS) {
+            entry.streamLiveValues().forEach(row -> recordedIds.add(Table.decodeField(row.getKey(), 0)));
+        }
+        switch (table) {
             case COUNTERS -> entry.streamValues().forEach(this::addCounter);
             case AUDIT_STATE -> entry.streamValues().forEach(row -> output.putAuditState(row.getValue()));
             case SEGMENT_NAMES -> addName(entry);
@@ -110,6 +121,7 @@ final class SurvivingRows {
         String name = new String(entry.getKey(), 1, entry.getKey().length - 1, UTF_8);
         List<Long> segmentIds = entry.streamValues().map(codec::decodeNumber).toList();
         segmentIds.forEach(segmentId -> namesById.put(segmentId, name));
+        entry.streamLiveValues().map(codec::decodeNumber).forEach(recordedIds::add);
         if (entry.lossCause().isEmpty()) {
             exactNames.put(name, segmentIds.stream().findFirst());
         }

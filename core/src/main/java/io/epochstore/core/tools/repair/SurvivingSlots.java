@@ -44,6 +44,10 @@ final class SurvivingSlots<T> {
     private final NavigableSet<Long> writtenOffsets = new ConcurrentSkipListSet<>();
 
     private final AtomicLong provenOffset = new AtomicLong();
+
+    /** The slots that a check or the operator has reported as missing. */
+    private final NavigableSet<Long> missingOffsets = new ConcurrentSkipListSet<>();
+
     private volatile boolean sealedByOwner;
 
     /** What a slot holds, and which of its copies were seen to hold that. */
@@ -68,7 +72,7 @@ final class SurvivingSlots<T> {
             if (failure.isMissing()
                     && key instanceof SystemChunkKey slot
                     && listCopies(slot.offset()).contains(slot)) {
-                provenOffset.accumulateAndGet(slot.offset() + 1, Math::max);
+                missingOffsets.add(slot.offset());
             }
         });
     }
@@ -144,14 +148,24 @@ final class SurvivingSlots<T> {
         return writtenOffsets.contains(offset);
     }
 
-    /** Returns an offset below which every slot is known to have been committed. */
+    /** Returns an offset below which a stored slot proves that every slot was committed. The owner may write any other. */
     long getProvenOffset() {
         return provenOffset.get();
     }
 
-    /** Returns the slot after the last one that the owner is known to have written. */
+    /** Like {@link #getProvenOffset}, but assumes that the slots which were reported as missing were committed too. */
+    long getReportedOffset() {
+        return Math.max(getProvenOffset(), missingOffsets.isEmpty() ? 0 : missingOffsets.last() + 1);
+    }
+
+    /** Returns whether any slot that was read has the owner's content. */
+    boolean hasWrittenSlot() {
+        return !writtenOffsets.isEmpty();
+    }
+
+    /** Returns the slot after the last one that the owner is known or reported to have written. */
     long getTailOffset() {
-        return Math.max(getProvenOffset(), writtenOffsets.isEmpty() ? 0 : writtenOffsets.last() + 1);
+        return Math.max(getReportedOffset(), writtenOffsets.isEmpty() ? 0 : writtenOffsets.last() + 1);
     }
 
     /** Reads those of {@code offsets} whose content is not yet known. */

@@ -14,6 +14,7 @@ import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.format.table.Row;
 import io.epochstore.core.format.table.SalvagedChunk;
 import io.epochstore.core.format.table.SalvagedChunk.KeyRange;
+import io.epochstore.core.format.table.TableSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,6 +70,14 @@ final class TableSalvage {
             return versions.stream().anyMatch(version -> version.row().isTombstone());
         }
 
+        /** Returns the values in the chunks that may be live. */
+        Stream<Row> streamLiveValues() {
+            return versions.stream()
+                    .filter(version -> version.status() != Status.OBSOLETE)
+                    .map(Version::row)
+                    .filter(row -> !row.isTombstone());
+        }
+
         Stream<Row> streamValues() {
             return versions.stream().map(Version::row).filter(row -> !row.isTombstone());
         }
@@ -87,33 +96,44 @@ final class TableSalvage {
     /** A chunk with at least one verified row. */
     private record Source(Candidate chunk, Row firstRow, int lostBlockCount) {}
 
-    private record LostRange(Candidate chunk, KeyRange keys) {}
+    private record LostRange(ChunkKey cause, int age, KeyRange keys) {}
 
     private record Inspection(Optional<Source> source, List<LostRange> lostRanges) {}
 
     private record Cursor(Candidate chunk, PeekingIterator<Row> rows) {}
 
     private final RepairContext context;
+    private final Inventory inventory;
     private final boolean ordered;
     private final List<Source> sources = new ArrayList<>();
     private final List<LostRange> lostRanges = new ArrayList<>();
 
     /** Verifies the chunks that {@code journal} lists as live. */
-    TableSalvage(RepairContext context, JournalSalvage journal, Inventory inventory) {
+    TableSalvage(
+            RepairContext context,
+            JournalSalvage journal,
+            LogSalvage log,
+            Inventory inventory,
+            TableSettings settings) {
         this.context = context;
+        this.inventory = inventory;
         ordered = journal.findLostKey().isEmpty();
         List<TableChunkDescriptor> tables = journal.getState().tables();
         if (!ordered) {
             inventory.listStore();
         }
+        Predicate<ChunkKey> isStored =
+                key -> inventory.isListed(key) || context.getStore().objects().exists(key.format());
+        Set<TableKey> mergedKeys = journal.getPublications().inferMergedTables(settings, isStored);
         List<Candidate> published = new ArrayList<>();
         for (int index = 0; index < tables.size(); index++) {
             TableChunkDescriptor table = tables.get(index);
             int age = table.level() == 0 ? -index : table.level();
-            // A merge in a lost record explains an absent chunk.
-            if (ordered
-                    || inventory.isListed(table.key())
-                    || context.getStore().objects().exists(table.key().format())) {
+            boolean mayBeMerged = !ordered
+                    && (mergedKeys.contains(table.key())
+                            || journal.isMarked(table.key())
+                            || journal.getPublications().isOutdated(table.key()));
+            if (!mayBeMerged || isStored.test(table.key())) {
                 published.add(new Candidate(
                         table.key(),
                         Status.PUBLISHED,
@@ -122,6 +142,9 @@ final class TableSalvage {
             }
         }
         inspectChunks(published);
+        if (journal.getPublications().mayHideLostChunk(log.hasCollectedSlot(), isStored.or(journal::isMarked))) {
+            lostRanges.add(new LostRange(journal.findLostKey().orElseThrow(), 0, KeyRange.ALL));
+        }
         if (!ordered || !lostRanges.isEmpty()) {
             inventory.listStore();
             Set<TableKey> liveKeys = Set.copyOf(Lists.transform(tables, TableChunkDescriptor::key));
@@ -145,7 +168,7 @@ final class TableSalvage {
         return lostRanges.stream()
                 .filter(lost -> lost.keys().overlapsPrefix(prefix))
                 .findFirst()
-                .map(lost -> lost.chunk().key());
+                .map(LostRange::cause);
     }
 
     /** Reads the chunks that may have rows of the {@code selected} tables again, and merges those rows. */
@@ -215,8 +238,8 @@ final class TableSalvage {
 
     private Optional<ChunkKey> findLossCause(byte[] key, int maxAge) {
         for (LostRange lost : lostRanges) {
-            if (lost.chunk().age() <= maxAge && lost.keys().contains(key)) {
-                return Optional.of(lost.chunk().key());
+            if (lost.age() <= maxAge && lost.keys().contains(key)) {
+                return Optional.of(lost.cause());
             }
         }
         return Optional.empty();
@@ -236,7 +259,7 @@ final class TableSalvage {
             readChunk(chunk, 0, salvaged::set);
         } catch (CorruptObjectException failure) {
             // The fenced owner may still collect the inputs of a merge in a lost record.
-            needed &= ordered || !failure.isMissing();
+            needed &= ordered || !failure.isMissing() || !inventory.isListed(chunk.key());
             if (needed) {
                 context.addDamage(failure);
             }
@@ -247,7 +270,11 @@ final class TableSalvage {
                 content.map(SalvagedChunk::iterateRows)
                         .filter(Iterator::hasNext)
                         .map(rows -> new Source(chunk, rows.next(), lost.size())),
-                needed ? lost.stream().map(keys -> new LostRange(chunk, keys)).toList() : List.of());
+                needed
+                        ? lost.stream()
+                                .map(keys -> new LostRange(chunk.key(), chunk.age(), keys))
+                                .toList()
+                        : List.of());
     }
 
     private Cursor openCursor(Source source) {

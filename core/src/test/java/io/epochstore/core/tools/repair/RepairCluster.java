@@ -16,6 +16,7 @@ import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.simulation.SimulatedBuckets;
@@ -50,8 +51,14 @@ final class RepairCluster {
     static final TableSettings SMALL_TABLES = new TableSettings(128, 600, 3, 700, 2);
 
     private static final int PAGE_SIZE = 3;
-    private static final int FORMAT_BUCKET_COUNT = Integer.getInteger("epochstore.repair.buckets", 1);
-    private static final int LOG_BUCKET_COUNT = Integer.getInteger("epochstore.repair.logBuckets", 0);
+
+    /** The buckets of a cluster. */
+    record Layout(int formatBucketCount, int logBucketCount) {
+        static final Layout DEFAULT = new Layout(
+                Integer.getInteger("epochstore.repair.buckets", 1),
+                Integer.getInteger("epochstore.repair.logBuckets", 0));
+        static final Layout REPLICATED_LOG = new Layout(3, 3);
+    }
 
     /** A node with its container. */
     record Node(SimulatedProcess process, Container container) {}
@@ -69,22 +76,27 @@ final class RepairCluster {
     /** Changes what a repair sees of the store. */
     UnaryOperator<ObjectStore> repairStoreDecorator = UnaryOperator.identity();
 
-    private RepairCluster(Simulation simulation, Environment environment, TableSettings tables) {
+    private RepairCluster(Simulation simulation, Environment environment, TableSettings tables, Layout layout) {
         this.simulation = simulation;
         this.environment = environment;
         store = new SimulatedObjectStore(simulation);
-        openDirectory = FORMAT_BUCKET_COUNT + LOG_BUCKET_COUNT == 1
+        openDirectory = layout.formatBucketCount() + layout.logBucketCount() == 1
                 ? (objects, _) -> BucketDirectory.ofSingleBucket(objects)
-                : new SimulatedBuckets(simulation, environment, FORMAT_BUCKET_COUNT, LOG_BUCKET_COUNT)::openDirectory;
+                : new SimulatedBuckets(simulation, environment, layout.formatBucketCount(), layout.logBucketCount())
+                        ::openDirectory;
         config = ContainerConfig.DEFAULT
                 .withTable(tables)
                 .withCheckpoint(new CheckpointSettings(1 << 20, 8, Duration.ofSeconds(15), 300, 4));
     }
 
     static void runScenario(long seed, Consumer<RepairCluster> scenario) {
+        runScenario(seed, Layout.DEFAULT, scenario);
+    }
+
+    static void runScenario(long seed, Layout layout, Consumer<RepairCluster> scenario) {
         var simulation = new Simulation(seed);
-        simulation.run(environment -> scenario.accept(
-                new RepairCluster(simulation, environment, seed % 3 == 0 ? TableSettings.DEFAULT : SMALL_TABLES)));
+        simulation.run(environment -> scenario.accept(new RepairCluster(
+                simulation, environment, seed % 3 == 0 ? TableSettings.DEFAULT : SMALL_TABLES, layout)));
     }
 
     static int getContainerOfName(String name) {
@@ -165,6 +177,15 @@ final class RepairCluster {
                         environment,
                         new BlockCache(0))
                 .getVersion();
+    }
+
+    /** Returns the container's store as a tool sees it. */
+    ContainerStore openStore() {
+        ObjectStore objects = store.getBackingStore();
+        BucketDirectory buckets = openDirectory.apply(objects, environment);
+        // The directory loads the bucket record in another task.
+        sleepMillis(1000);
+        return new ContainerStore(objects, buckets, CLUSTER.clusterId(), CONTAINER_ID, Rereader.NONE);
     }
 
     /** Returns the live, mutable content of the store. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.base.Throwables;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.objectstore.ObjectStore;
@@ -18,13 +20,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Damages each object of a seeded history in turn, repairs the container and compares it with the model.
@@ -46,7 +51,14 @@ class RepairSimulationTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void losesOnlyWhatTheDamagedObjectHeld(long seed) {
-        damageEachObject(seed, "/", UnaryOperator.identity(), UnaryOperator.identity());
+        damageEachObject(seed, RepairCluster.Layout.DEFAULT, "/", UnaryOperator.identity(), UnaryOperator.identity());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 8700})
+    void losesOnlyWhatTheDamagedObjectHeldWithAReplicatedLog(long seed) {
+        damageEachObject(
+                seed, RepairCluster.Layout.REPLICATED_LOG, "/", UnaryOperator.identity(), UnaryOperator.identity());
     }
 
     @ParameterizedTest
@@ -64,14 +76,42 @@ class RepairSimulationTest {
                                 .sorted(Comparator.comparing(key -> !key.contains("/table/")))
                                 .map(key -> InjectedDamage.inject(cluster, key, InjectedDamage.Kind.FLIP_RANDOM_BYTE))
                                 .toList();
-                        List<RepairReport> reports = cluster.runRepair();
-                        Container container = cluster.startServingNode().container();
-                        history.resumeFencedOwners();
-                        new RepairChecker(cluster, container, history.getSegments(), damage, reports).checkContainer();
+                        checkRepairOfSeveralObjects(cluster, history, damage);
                     }))
                     .as("seed %s, sample %s", seed, sample)
                     .doesNotThrowAnyException();
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void reportsTheRowsOfATableChunkThatIsLostWithARecord(long seed) {
+        IntStream.range(0, SAMPLES_OF_SEVERAL_OBJECTS)
+                .parallel()
+                .forEach(sample -> assertThatCode(() -> RepairCluster.runScenario(seed, cluster -> {
+                            RandomHistory history = runHistory(cluster, seed);
+                            JournalState journal = cluster.recoverVersion().journal();
+                            var random = new SplittableRandom(sample);
+                            long offset = random.nextLong(
+                                    journal.offset() - journal.offset() % Format.SNAPSHOT_INTERVAL,
+                                    journal.offset() + 1);
+                            ChunkKey recordKey = offset == 0
+                                    ? new EpochKey(journal.containerId(), journal.epoch())
+                                    : journal.getJournalKey(offset);
+                            List<InjectedDamage> damage = Stream.concat(
+                                            journal.tables().stream()
+                                                    .skip(random.nextInt(Math.max(
+                                                            1, journal.tables().size())))
+                                                    .limit(1)
+                                                    .map(TableChunkDescriptor::key),
+                                            Stream.of(recordKey))
+                                    .map(key ->
+                                            InjectedDamage.inject(cluster, key.format(), InjectedDamage.Kind.DELETE))
+                                    .toList();
+                            checkRepairOfSeveralObjects(cluster, history, damage);
+                        }))
+                        .as("seed %s, sample %s", seed, sample)
+                        .doesNotThrowAnyException());
     }
 
     /** A repair leaves each row in exactly one chunk, so that no older or newer version can replace a lost one. */
@@ -125,7 +165,8 @@ class RepairSimulationTest {
             String keyPart, UnaryOperator<ObjectStore> storeDecorator, UnaryOperator<List<RepairReport>> reportFilter) {
         try {
             LongStream.range(0, MAX_SEEDS_TO_FIND_A_DEFECT)
-                    .forEach(seed -> damageEachObject(seed, keyPart, storeDecorator, reportFilter));
+                    .forEach(seed -> damageEachObject(
+                            seed, RepairCluster.Layout.DEFAULT, keyPart, storeDecorator, reportFilter));
             return "no failure";
         } catch (AssertionError failure) {
             return failure.toString();
@@ -134,31 +175,39 @@ class RepairSimulationTest {
 
     private static void damageEachObject(
             long seed,
+            RepairCluster.Layout layout,
             String keyPart,
             UnaryOperator<ObjectStore> storeDecorator,
             UnaryOperator<List<RepairReport>> reportFilter) {
         List<String> keys = new ArrayList<>();
-        RepairCluster.runScenario(seed, cluster -> {
+        RepairCluster.runScenario(seed, layout, cluster -> {
             runHistory(cluster, seed);
             cluster.getObjects().keySet().stream()
                     .filter(key -> key.contains(keyPart))
                     .forEach(keys::add);
         });
-        for (String key : keys) {
+        Map<String, AssertionError> failures = new ConcurrentSkipListMap<>();
+        keys.parallelStream().forEach(key -> {
             for (InjectedDamage.Kind kind : selectDamageKinds(key)) {
                 try {
-                    RepairCluster.runScenario(seed, cluster -> {
+                    RepairCluster.runScenario(seed, layout, cluster -> {
                         cluster.repairStoreDecorator = storeDecorator;
                         RandomHistory history = runHistory(cluster, seed);
                         checkRepair(cluster, history, InjectedDamage.inject(cluster, key, kind), reportFilter);
                     });
                 } catch (RuntimeException | AssertionError failure) {
-                    throw new AssertionError(
-                            "seed %d, %s of %s: %s".formatted(seed, kind, key, Throwables.getRootCause(failure)),
-                            failure);
+                    failures.putIfAbsent(
+                            key,
+                            new AssertionError(
+                                    "seed %d, %s of %s: %s"
+                                            .formatted(seed, kind, key, Throwables.getRootCause(failure)),
+                                    failure));
                 }
             }
-        }
+        });
+        failures.values().stream().findFirst().ifPresent(failure -> {
+            throw failure;
+        });
     }
 
     /** One checksum covers the whole of a journal or epoch record, so the position of a flipped bit does not matter. */
@@ -178,6 +227,14 @@ class RepairSimulationTest {
         }
         history.stopOwner();
         return history;
+    }
+
+    private static void checkRepairOfSeveralObjects(
+            RepairCluster cluster, RandomHistory history, List<InjectedDamage> damage) {
+        List<RepairReport> reports = cluster.runRepair();
+        Container container = cluster.startServingNode().container();
+        history.resumeFencedOwners();
+        new RepairChecker(cluster, container, history.getSegments(), damage, reports).checkContainer();
     }
 
     private static void checkRepair(

@@ -2,6 +2,7 @@ package io.epochstore.core.tools.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.api.Append;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.WriterKey;
@@ -18,14 +19,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single cases of damage that {@link RepairSimulationTest} does not produce. */
 class RepairTest {
     private static final int BLOCK_BYTES = ChunkExtent.BLOCK_BYTES;
 
     /** A container with the segment "truck". */
-    private static final class Fixture {
+    static final class Fixture {
         final RepairCluster cluster;
         final long segmentId;
         final ModelSegment.Writer writer;
@@ -87,7 +91,7 @@ class RepairTest {
         }
     }
 
-    private static void runScenario(BiConsumer<RepairCluster, Fixture> scenario) {
+    static void runScenario(BiConsumer<RepairCluster, Fixture> scenario) {
         RepairCluster.runScenario(0, cluster -> scenario.accept(cluster, new Fixture(cluster)));
     }
 
@@ -297,6 +301,30 @@ class RepairTest {
                 lastSegmentId = newId;
                 fixture.collectGarbage();
             }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2_900_000, 11_500_000})
+    void retentionSplitsNoAppendAfterARepair(long maxSizeBytes) {
+        runScenario((cluster, fixture) -> {
+            int appendBytes = 1_000_000;
+            List<Append> appends = LongStream.rangeClosed(1, 12)
+                    .mapToObj(
+                            sequence -> fixture.writer.newAppend(fixture.generation, sequence, "a".repeat(appendBytes)))
+                    .toList();
+            cluster.await(fixture.owner.container().append(appends, () -> {}));
+            fixture.collectGarbage();
+            cluster.await(fixture.owner.container().compactNow());
+            fixture.collectGarbage();
+            fixture.damageObject(fixture.getFirstChunkKey(), InjectedDamage.Kind.FLIP_FIRST_BYTE);
+            assertThat(fixture.repairOnce().copiedBytes()).isEqualTo(12L * appendBytes - BLOCK_BYTES);
+
+            cluster.await(
+                    fixture.owner.container().setRetention(fixture.segmentId, new RetentionPolicy(0, maxSizeBytes)));
+            cluster.sleepMillis(120_000);
+
+            assertThat(fixture.getInfo().startOffset() % appendBytes).isZero();
         });
     }
 }

@@ -1,0 +1,171 @@
+package io.epochstore.core.tools.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.simulator.StoreFault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Repairs after the loss of a journal record, an epoch record or a table chunk together with another object. */
+class LostMetadataRepairTest {
+    private static final RetentionPolicy SIZE_LIMIT = new RetentionPolicy(0, 1 << 20);
+
+    /** The table chunk with the seal is one of level 0 after one earlier checkpoint, and a merge's output after three. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "3, false", "1, true"})
+    void noPairOfLossesUndoesASealOrARetentionChange(int checkpointCount, boolean replacesOwner) {
+        List<String> keys = new ArrayList<>();
+        RepairTest.runScenario((cluster, fixture) -> {
+            sealAfterCheckpoints(fixture, checkpointCount, replacesOwner);
+            keys.addAll(cluster.getObjects().keySet());
+        });
+        List<String> tableKeys =
+                keys.stream().filter(key -> key.contains("/table/")).toList();
+        assertThat(tableKeys).isNotEmpty();
+        keys.stream()
+                .filter(key -> key.contains("/journal/") || key.contains("/epoch/"))
+                .forEach(recordKey -> {
+                    for (String tableKey : tableKeys) {
+                        RepairTest.runScenario((cluster, fixture) -> {
+                            sealAfterCheckpoints(fixture, checkpointCount, replacesOwner);
+                            cluster.getObjects().keySet().removeAll(List.of(recordKey, tableKey));
+
+                            cluster.runRepair();
+                            fixture.replaceOwner();
+
+                            assertThat(fixture.getInfo())
+                                    .as("after the loss of %s and %s", recordKey, tableKey)
+                                    .returns(true, SegmentInfo::sealed)
+                                    .returns(RetentionPolicy.KEEP_ALL, SegmentInfo::retention);
+                            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa".repeat(checkpointCount));
+                        });
+                    }
+                });
+    }
+
+    @Test
+    void lostEpochRecordDoesNotHideTheLossOfAnInheritedLogChunk() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.collectGarbage();
+            String logKey = cluster.recoverVersion().getLogEnd().format();
+            cluster.await(fixture.owner.container().sealSegment(fixture.segmentId));
+            cluster.store.setFaultInjector(request ->
+                    request.key().contains("/E2/table/") && request.clientName().equals("node-1")
+                            ? new StoreFault.Hold(new CompletableFuture<>())
+                            : new StoreFault.None());
+            fixture.replaceOwner();
+            fixture.owner.process().kill();
+            cluster.getObjects().keySet().removeAll(List.of("c3/epoch/E2", logKey));
+
+            assertThat(fixture.repairOnce().damagedObjects())
+                    .extracting(Problem::subject)
+                    .contains(logKey);
+            assertThat(fixture.getInfo().sealed()).isTrue();
+        });
+    }
+
+    @Test
+    void firstJournalSlotOutlivesTheLossOfTheNextEpochRecord() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.replaceOwner();
+            fixture.damageObject("c3/epoch/E2", InjectedDamage.Kind.DELETE);
+
+            fixture.repairOnce();
+            fixture.collectGarbage();
+            fixture.collectGarbage();
+
+            assertThat(cluster.getObjects().keySet()).contains("c3/E1/journal/O1");
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DELETE", "FLIP_LAST_BYTE"})
+    void damagedFirstJournalSlotStaysOccupied(InjectedDamage.Kind kind) {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.collectGarbage();
+            fixture.damageObject("c3/E1/journal/O1", kind);
+
+            assertThat(fixture.repairOnce().quarantinedObjects()).isEmpty();
+            assertThat(cluster.getObjects().keySet()).contains("c3/E1/journal/O1");
+        });
+    }
+
+    @Test
+    void leadingBytesInAPackWithACorruptFooterAreLostAndNotTruncated() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            RepairReport report = repairWithoutTablesAndFirstPack(fixture, InjectedDamage.Kind.FLIP_LAST_BYTE);
+
+            assertThat(fixture.getInfo().startOffset()).isZero();
+            assertThat(report.lostRanges())
+                    .singleElement()
+                    .returns(0L, FsckReport.LostRange::startOffset)
+                    .returns(3L, FsckReport.LostRange::endOffset);
+        });
+    }
+
+    @Test
+    void reportsLeadingBytesThatItAssumesToBeTruncated() {
+        RepairTest.runScenario(
+                (_, fixture) -> assertThat(repairWithoutTablesAndFirstPack(fixture, InjectedDamage.Kind.DELETE)
+                                .uncertainSegments())
+                        .singleElement()
+                        .returns(3L, RepairReport.UncertainSegment::startOffset)
+                        .returns(3L, RepairReport.UncertainSegment::assumedTruncatedBytes));
+    }
+
+    @Test
+    void lostSuspectIntervalsClearAnAgeLimit() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.collectGarbage();
+            String key =
+                    cluster.recoverVersion().journal().tables().getFirst().key().format();
+            var ageLimit = new RetentionPolicy(3_600_000, 0);
+            cluster.await(fixture.owner.container().setRetention(fixture.segmentId, ageLimit));
+            fixture.collectGarbage();
+            fixture.damageObject(key, InjectedDamage.Kind.DELETE);
+
+            assertThat(fixture.repairOnce().uncertainSegments())
+                    .extracting(RepairReport.UncertainSegment::clearedRetention)
+                    .containsExactly(ageLimit);
+        });
+    }
+
+    private static RepairReport repairWithoutTablesAndFirstPack(RepairTest.Fixture fixture, InjectedDamage.Kind kind) {
+        for (String text : List.of("aaa", "bbb")) {
+            fixture.appendText(text);
+            fixture.collectGarbage();
+        }
+        fixture.owner.process().kill();
+        fixture.damageObject(fixture.getFirstChunkKey(), kind);
+        fixture.cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+        return fixture.repairOnce();
+    }
+
+    private static void sealAfterCheckpoints(RepairTest.Fixture fixture, int checkpointCount, boolean replacesOwner) {
+        RepairCluster cluster = fixture.cluster;
+        Container container = fixture.owner.container();
+        cluster.await(container.setRetention(fixture.segmentId, SIZE_LIMIT));
+        for (int index = 0; index < checkpointCount; index++) {
+            fixture.appendText("aaa");
+            cluster.await(container.checkpointNow());
+        }
+        cluster.await(container.setRetention(fixture.segmentId, RetentionPolicy.KEEP_ALL));
+        cluster.await(container.sealSegment(fixture.segmentId));
+        cluster.await(container.checkpointNow());
+        if (replacesOwner) {
+            fixture.replaceOwner();
+        }
+        cluster.sleepMillis(30_000);
+        fixture.owner.process().kill();
+    }
+}

@@ -1,0 +1,14 @@
+# `repair` undid a seal and a retention change without a report
+
+Found by a model reviewer, and reproduced by an independent model tester of the recorded bugs.
+After the loss of a table chunk and of a journal or epoch record, a segment was open again, and an old size limit truncated it.
+
+**Cause.** Without the record, an absent chunk passed for the collected input of a merge, so its older rows counted as exact.
+
+**Fix.** Journal slot 1 repeats the chunks with which its epoch begins. `LostPublications` infers from the surviving records whether a lost one published an absent chunk. The affected segments are then sealed, their policies cleared, and both reported. Lost suspect intervals clear the age limits.
+
+**Remains.** With several lost records, or a lost epoch record from before format 4, an absent chunk still passes for a collected one. Reporting every such case would seal all segments after a loss that costs nothing.
+
+**Cost.** Slot 1 grows by the list of tables.
+
+**Test.** `LostMetadataRepairTest`, and `RepairSimulationTest.reportsTheRowsOfATableChunkThatIsLostWithARecord`.
