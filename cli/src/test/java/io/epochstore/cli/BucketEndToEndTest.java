@@ -45,6 +45,7 @@ class BucketEndToEndTest {
             runCommand(0, "export", "truck", "--output", output.toString(), store);
             assertThat(output).hasContent("0123456789".repeat(2));
             assertThat(runCommand(0, "inspect", "buckets/V3", store)).contains("RETIRED");
+            assertThat(runCommand(0, "inspect", "buckets/copy/V3", store)).contains("RETIRED");
             assertThat(runCommand(0, "bucket", "list", "--json", store)).contains("\"record\":3");
             runCommand(0, "fsck", store);
         }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.objectstore.s3.S3Stores;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -50,6 +51,23 @@ class RepairEndToEndTest {
             assertThat(runCommand(0, "repair", store)).startsWith("Repaired 0 of 4 containers");
             runCommand(ExitCodes.INVALID_INPUT, "repair", "--container=4", store);
             runCommand(ExitCodes.INVALID_INPUT, "repair", "--object=truck", store);
+        }
+    }
+
+    @Test
+    void replacesACorruptRetentionPauseWithAPause(@TempDir Path directory) throws InterruptedException, IOException {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1);
+                S3Stores stores = cluster.openStores()) {
+            String store = "--store=" + cluster.processes().getStoreUri();
+            String key = "retention-pause/V1";
+            stores.getRetryingStore().create(key, Unpooled.wrappedBuffer(new byte[64]));
+
+            assertThat(runCommand(0, "repair", "--dry-run", store)).contains("CORRUPT " + key);
+            assertThat(runCommand(ExitCodes.DATA_CORRUPTED, "fsck", store)).contains("CORRUPT " + key);
+            assertThat(runCommand(0, "repair", "--object", key, store)).contains("UNCERTAIN retention");
+
+            runCommand(0, "fsck", store);
+            assertThat(runCommand(0, "inspect", "retention-pause/V2", store)).contains("paused: true");
         }
     }
 

@@ -6,6 +6,7 @@ import io.epochstore.cli.config.StoreOption;
 import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.core.bucket.StoreOwnership;
 import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -21,6 +22,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -81,6 +83,14 @@ record ClusterStore(
     void requireOwnBuckets() {
         new StoreOwnership(cluster, stores.getRetryingBuckets(), stores::openBucket, environment)
                 .verifyWritable(buckets.getRecord());
+    }
+
+    /** Returns the locations of the buckets, which tell a store from its copies. */
+    List<String> listUris() {
+        return Stream.concat(
+                        stores.getBuckets().stream().map(ObjectStore::getUri),
+                        buckets.getRecord().addedBuckets().stream().map(BucketRecord.AddedBucket::uri))
+                .toList();
     }
 
     Optional<ClusterRecord> readIntent() {

@@ -105,7 +105,7 @@ public final class FsckCommand implements Callable<Integer> {
             if (statePath == null) {
                 return runCheck(fsck, Lists.transform(containerIds, FsckCheckpoint::createInitial), progress);
             }
-            var stateFile = new FsckStateFile(statePath, source.cluster().clusterId(), options);
+            var stateFile = new FsckStateFile(statePath, source.cluster().clusterId(), source.listUris(), options);
             List<FsckCheckpoint> checkpoints = stateFile.readCheckpoints(containerIds);
             // An unwritable file fails the command before any work is done.
             stateFile.writeCheckpoints(checkpoints);

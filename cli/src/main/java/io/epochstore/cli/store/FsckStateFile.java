@@ -17,12 +17,12 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.UUID;
 
-/** The file from which an interrupted check of {@code clusterId} with {@code options} resumes. */
-record FsckStateFile(Path path, UUID clusterId, FsckOptions options) {
+/** The file from which an interrupted check of {@code clusterId} at {@code storeUris} with {@code options} resumes. */
+record FsckStateFile(Path path, UUID clusterId, List<String> storeUris, FsckOptions options) {
     private static final ObjectMapper MAPPER =
             new ObjectMapper().enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
 
-    record Content(UUID clusterId, FsckOptions options, List<FsckCheckpoint> containers) {}
+    record Content(UUID clusterId, List<String> storeUris, FsckOptions options, List<FsckCheckpoint> containers) {}
 
     /** Returns the saved checkpoints of {@code containerIds}, or initial ones if the file does not exist. */
     List<FsckCheckpoint> readCheckpoints(List<Integer> containerIds) throws IOException {
@@ -42,6 +42,11 @@ record FsckStateFile(Path path, UUID clusterId, FsckOptions options) {
                 path,
                 clusterId);
         checkArgument(
+                storeUris.equals(content.storeUris()),
+                "--state-file %s belongs to a check of the buckets %s; use those, or delete the file",
+                path,
+                content.storeUris());
+        checkArgument(
                 options.equals(content.options())
                         && containerIds.equals(content.containers().stream()
                                 .map(FsckCheckpoint::containerId)
@@ -54,7 +59,7 @@ record FsckStateFile(Path path, UUID clusterId, FsckOptions options) {
     /** Replaces the file atomically. */
     void writeCheckpoints(List<FsckCheckpoint> checkpoints) throws IOException {
         Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
-        byte[] bytes = MAPPER.writeValueAsBytes(new Content(clusterId, options, checkpoints));
+        byte[] bytes = MAPPER.writeValueAsBytes(new Content(clusterId, storeUris, options, checkpoints));
         Files.write(temporaryPath, bytes, CREATE, TRUNCATE_EXISTING, SYNC);
         Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     }

@@ -65,9 +65,9 @@ public final class InspectCommand implements Runnable {
                             .readRecord(key)
                             .orElseThrow(this::createNotFoundError));
                 case String key
-                when key.matches(BucketRecords.KEY_PREFIX + "[1-9][0-9]{0,8}") ->
+                when BucketRecords.isRecordKey(key) ->
                     printContent(new BucketRecords(source.objects(), source.cluster())
-                            .readRecord(Integer.parseInt(key.substring(BucketRecords.KEY_PREFIX.length())))
+                            .readRecordAtKey(key)
                             .orElseThrow(this::createNotFoundError));
                 default ->
                     inspectChunk(new ObjectDecoder(

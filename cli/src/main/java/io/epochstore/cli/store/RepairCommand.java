@@ -6,6 +6,9 @@ import io.epochstore.cli.config.StoreOption;
 import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.layout.RetentionPauseRecords;
+import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.repair.Repair;
 import io.epochstore.core.tools.repair.RepairOptions;
 import io.epochstore.core.tools.repair.RepairProgress;
@@ -78,6 +81,7 @@ public final class RepairCommand implements Runnable {
     @Override
     public void run() {
         List<ChunkKey> keys = objectKeys.stream()
+                .filter(key -> !key.startsWith(RetentionPauseRecords.KEY_PREFIX))
                 .map(key -> ChunkKey.parse(key)
                         .orElseThrow(() ->
                                 new IllegalArgumentException("--object " + key + " is not a key such as c0/E1/log/O2")))
@@ -90,6 +94,7 @@ public final class RepairCommand implements Runnable {
             }
             int containerCount = target.cluster().containerCount();
             List<Integer> selected = selectContainers(keys, containerCount);
+            repairRetentionPause(target);
             var repair = new Repair(
                     target.objects(),
                     target.buckets(),
@@ -101,7 +106,7 @@ public final class RepairCommand implements Runnable {
             try (var _ = new ProgressReporter(command, () -> formatProgress(repair.getProgress(), selected.size()))) {
                 repair.repairContainers(selected, report -> {
                     reports.add(report);
-                    printCommit(report);
+                    printReport(ReportLines.formatRepair(report));
                 });
             }
             printSummary(
@@ -118,15 +123,31 @@ public final class RepairCommand implements Runnable {
                 .toList();
         named.forEach(id -> checkArgument(
                 id >= 0 && id < containerCount, "container %s is outside 0 to %s", id, containerCount - 1));
-        return named.isEmpty() ? IntStream.range(0, containerCount).boxed().toList() : named;
+        return named.isEmpty() && objectKeys.isEmpty()
+                ? IntStream.range(0, containerCount).boxed().toList()
+                : named;
+    }
+
+    private void repairRetentionPause(ClusterStore target) {
+        var records =
+                new RetentionPauseRecords(target.objects(), target.cluster().clusterId());
+        Rereader rereader = Rereader.withBackoff(target.environment());
+        records.findDamage(rereader).ifPresent(damage -> {
+            if (!dryRun) {
+                records.replaceDamagedRecord(rereader);
+            }
+            printReport(ReportLines.formatProblem(Problem.of(damage)));
+            printReport(
+                    "UNCERTAIN retention: the repair pauses it; run 'epochstore cluster resume-retention' if it was not paused");
+        });
     }
 
     /** Prints each report at once, so that a later failure or an interruption cannot lose it. */
-    private void printCommit(RepairReport report) {
+    private void printReport(String text) {
         (printer.isJson()
                         ? command.commandLine().getErr()
                         : command.commandLine().getOut())
-                .println(ReportLines.formatRepair(report));
+                .println(text);
     }
 
     private void printSummary(int checkedContainers, List<RepairReport> reports) {

@@ -94,6 +94,7 @@ public final class MonitoredBuckets implements BucketDirectory {
      *
      * @throws IncompatibleStoreException if the format buckets are copies, and an added bucket is that of the original
      */
+    @Override
     public void loadRecord() {
         installRecord(Rereader.withBackoff(environment)
                 .rereadOnFailure(new BucketRecords(openRetryingStore(), cluster)::readLatest));

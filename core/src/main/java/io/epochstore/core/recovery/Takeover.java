@@ -335,7 +335,7 @@ public final class Takeover {
         EpochRecord latest = recovery.getEpochRecord();
         if (latest.reservedUntilMillis() != 0
                 && store.getTimeMillis(environment.clock()) < latest.reservedUntilMillis()) {
-            throw new CorruptObjectException(
+            throw CorruptObjectException.forReservation(
                     latest.getKey(),
                     "a repair reserves the container until " + Instant.ofEpochMilli(latest.reservedUntilMillis()));
         }

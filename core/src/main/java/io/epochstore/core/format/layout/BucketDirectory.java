@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 
 /**
  * What one process knows of its cluster's buckets: which exist, how well each responds, and where to place an object.
- * Health decides only placement and waiting, never safety. Thread-safe; only {@link #requireRecord} blocks.
+ * Health decides only placement and waiting, never safety. Thread-safe; only the methods that read a record block.
  */
 public interface BucketDirectory extends BucketLayout {
     /** Returns the directory of a cluster whose only bucket is {@code bucket}, which it takes to be always healthy. */
@@ -19,6 +19,9 @@ public interface BucketDirectory extends BucketLayout {
 
     /** Returns the latest record that this process has read. */
     BucketRecord getRecord();
+
+    /** Reads the latest record, for a process that does not follow the records otherwise. */
+    void loadRecord();
 
     /**
      * Returns a record whose number is at least {@code number}.

@@ -1,5 +1,7 @@
 package io.epochstore.core.format.layout;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Origin;
 import io.epochstore.core.format.layout.BucketRecord.Role;
@@ -11,11 +13,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The stored sequence of {@link BucketRecord}s, and the identity objects of added buckets. Thread-safe; every call blocks. */
 public final class BucketRecords {
     /** A record's key is this prefix and its number. */
     public static final String KEY_PREFIX = "buckets/V";
+
+    private static final Pattern KEY_PATTERN = Pattern.compile("buckets/(copy/)?V([1-9][0-9]{0,8})");
 
     // The index of a value is its stored code.
     private static final List<Role> ROLES = List.of(Role.CHUNK, Role.LOG);
@@ -62,6 +68,18 @@ public final class BucketRecords {
         } catch (CorruptObjectException failure) {
             return Optional.of(readObject(copies, number).orElseThrow(() -> failure));
         }
+    }
+
+    /** Returns whether {@code key} is that of a record or of its copy. */
+    public static boolean isRecordKey(String key) {
+        return KEY_PATTERN.matcher(key).matches();
+    }
+
+    /** Reads and verifies only the object at {@code key}, or returns empty if it is absent. */
+    public Optional<BucketRecord> readRecordAtKey(String key) {
+        Matcher matcher = KEY_PATTERN.matcher(key);
+        checkArgument(matcher.matches(), "%s is not the key of a bucket record", key);
+        return readObject(matcher.group(1) == null ? records : copies, Integer.parseInt(matcher.group(2)));
     }
 
     /** Stores {@code proposal}, and returns false if another record has its number. */

@@ -16,7 +16,8 @@ public sealed class CorruptObjectException extends RuntimeException
     enum Condition {
         CORRUPT,
         MISSING,
-        UNREADABLE
+        UNREADABLE,
+        RESERVED
     }
 
     public CorruptObjectException(String key, String detail) {
@@ -49,6 +50,11 @@ public sealed class CorruptObjectException extends RuntimeException
         return new CorruptObjectException(key, String.valueOf(refusal.getMessage()), Condition.UNREADABLE);
     }
 
+    /** Returns the exception for an intact epoch record with which a repair postpones takeovers. */
+    public static CorruptObjectException forReservation(ChunkKey key, String detail) {
+        return new CorruptObjectException(key.format(), detail, Condition.RESERVED);
+    }
+
     public String getKey() {
         return key;
     }
@@ -65,6 +71,10 @@ public sealed class CorruptObjectException extends RuntimeException
     /** Returns whether the store refused the read, so that the object itself may be intact. */
     public boolean isRefused() {
         return condition == Condition.UNREADABLE;
+    }
+
+    public boolean isReserved() {
+        return condition == Condition.RESERVED;
     }
 
     Condition getCondition() {

@@ -25,10 +25,49 @@ public final class RetentionPauseRecords {
 
     /** Returns once the store holds {@code setting} or one that supersedes it. */
     public void writeIfNewer(RetentionPause setting) {
-        BinaryWriter body = new BinaryWriter().writeBoolean(setting.paused()).writeVarLong(setting.updateCount());
         for (int number = records.findLatestNumber(); setting.supersedes(readExisting(number)); number++) {
-            records.createIfAbsent(number + 1, body);
+            createRecord(number + 1, setting);
         }
+    }
+
+    /** Returns the damage of the latest record, if it outlasts the rereads. */
+    public Optional<CorruptObjectException> findDamage(Rereader rereader) {
+        try {
+            var _ = rereader.rereadOnFailure(this::readLatest);
+            return Optional.empty();
+        } catch (CorruptObjectException damage) {
+            return Optional.of(damage);
+        }
+    }
+
+    /** Appends a pause after the damaged latest records, which may have held one. Does nothing if the latest is intact. */
+    public void replaceDamagedRecord(Rereader rereader) {
+        int latestNumber = records.findLatestNumber();
+        int number = latestNumber;
+        Optional<RetentionPause> intact = readIfIntact(number, rereader);
+        while (intact.isEmpty()) {
+            intact = readIfIntact(--number, rereader);
+        }
+        if (number < latestNumber) {
+            createRecord(
+                    latestNumber + 1, new RetentionPause(true, intact.get().updateCount() + latestNumber - number));
+        }
+    }
+
+    private Optional<RetentionPause> readIfIntact(int number, Rereader rereader) {
+        try {
+            return Optional.of(rereader.rereadOnFailure(() -> readExisting(number)));
+        } catch (CorruptObjectException damage) {
+            if (damage.isRefused()) {
+                throw damage;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private void createRecord(int number, RetentionPause setting) {
+        records.createIfAbsent(
+                number, new BinaryWriter().writeBoolean(setting.paused()).writeVarLong(setting.updateCount()));
     }
 
     /** Reads and verifies the record at {@code key}, or returns empty if it is absent. */

@@ -9,6 +9,9 @@ record SingleBucketDirectory(ObjectStore store) implements BucketDirectory {
     private static final BucketRecord RECORD = BucketRecord.createInitial(1);
 
     @Override
+    public void loadRecord() {}
+
+    @Override
     public BucketRecord getRecord() {
         return RECORD;
     }

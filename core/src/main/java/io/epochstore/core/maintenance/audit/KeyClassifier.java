@@ -118,11 +118,15 @@ public final class KeyClassifier {
 
     /** Without the successor's record any slot may be a permanent seal, until a repair has quarantined those that are. */
     private Predicate<SystemChunkKey> loadSealMatcher(long epoch) {
-        Optional<EpochRecord> successor = EpochRecord.readIfIntact(store, epoch + 1);
-        if (successor.isPresent()) {
-            return successor.get()::isPermanent;
+        if (isSuccessorRepaired(rows, store, epoch)) {
+            return _ -> false;
         }
-        boolean repaired = rows.isQuarantined(new EpochKey(store.containerId(), epoch + 1));
-        return _ -> !repaired;
+        Optional<EpochRecord> successor = EpochRecord.readIfIntact(store, epoch + 1);
+        return successor.isPresent() ? successor.get()::isPermanent : _ -> true;
+    }
+
+    /** Returns whether a repair has accepted the loss of the record after {@code epoch}. A read would report it as new damage. */
+    static boolean isSuccessorRepaired(MetadataView rows, ContainerStore store, long epoch) {
+        return rows.isQuarantined(new EpochKey(store.containerId(), epoch + 1));
     }
 }

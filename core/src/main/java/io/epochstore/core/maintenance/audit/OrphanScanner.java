@@ -45,6 +45,10 @@ final class OrphanScanner {
      */
     void auditFencedEpoch(long epoch) {
         auditSystemSegments(epoch);
+        if (context.host()
+                .readDurable(version -> KeyClassifier.isSuccessorRepaired(version.metadata(), store, epoch))) {
+            return;
+        }
         List<String> intendedKeys = EpochRecord.readIfIntact(store, epoch + 1).stream()
                 .flatMap(successor -> successor.snapshot().garbage().stream())
                 .map(GarbageRange::firstKey)

@@ -56,13 +56,15 @@ public final class DamageRegistry {
     /** Returns the error for a query that failed with {@code failure}. */
     public static ContainerException toQueryError(CorruptObjectException failure) {
         return new ContainerException(
-                failure.isRefused() ? ErrorCode.INTERNAL : ErrorCode.DATA_CORRUPTED,
+                failure.isReserved()
+                        ? ErrorCode.UNAVAILABLE
+                        : failure.isRefused() ? ErrorCode.INTERNAL : ErrorCode.DATA_CORRUPTED,
                 String.valueOf(failure.getMessage()));
     }
 
     /** Returns the error for a mutation that needs an object which has been damaged for {@code duration}. */
     public static ContainerException toMutationError(CorruptObjectException failure, Duration duration) {
-        boolean retryable = failure.isRefused() || duration.compareTo(RETRYABLE_DURATION) < 0;
+        boolean retryable = failure.isRefused() || failure.isReserved() || duration.compareTo(RETRYABLE_DURATION) < 0;
         return new ContainerException(
                 retryable ? ErrorCode.UNAVAILABLE : ErrorCode.DATA_CORRUPTED, String.valueOf(failure.getMessage()));
     }

@@ -97,6 +97,10 @@ record CheckContext(
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
+        if (!failures.isEmpty()) {
+            // An operator may have retired the bucket since the check began.
+            inspector.getStore().buckets().loadRecord();
+        }
         if (failures.stream().anyMatch(failure -> failure.exception().isMissing())) {
             inspector.refreshVersion();
         }

@@ -8,6 +8,7 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Phase;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
@@ -15,6 +16,7 @@ import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
 import io.epochstore.core.tools.inspect.ChunkVerifier;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import java.util.ArrayList;
@@ -84,7 +86,7 @@ public final class Fsck {
 
     /** Like {@link #run}, but continues the checks of {@code checkpoints}, and only counts their segments. */
     public FsckReport resume(List<FsckCheckpoint> checkpoints) {
-        addContainers(checkpoints);
+        addContainers(checkpoints.stream().map(this::restartIfCursorRejected).toList());
         return checkContainers((_, _) -> {}).buildReport(List.of());
     }
 
@@ -116,6 +118,24 @@ public final class Fsck {
         return containers.stream().map(Findings::getCheckpoint).toList();
     }
 
+    /** The totals of a checkpoint include the listed pages, so the listing alone cannot start again. */
+    private FsckCheckpoint restartIfCursorRejected(FsckCheckpoint checkpoint) {
+        Position position = checkpoint.position();
+        try {
+            if (position.listCursor() != null) {
+                var _ = objects.list(
+                        ListingCheck.formatPrefix(options, checkpoint.containerId(), position.epoch()),
+                        position.listCursor());
+            }
+            return checkpoint;
+        } catch (ObjectStoreException failure) {
+            if (failure.isRetryable()) {
+                throw failure;
+            }
+            return FsckCheckpoint.createInitial(checkpoint.containerId());
+        }
+    }
+
     private long sumTotal(Total total) {
         return containers.stream()
                 .mapToLong(findings -> findings.getTotal(total))
@@ -143,6 +163,12 @@ public final class Fsck {
                         segments -> onSegments.accept(findings.getCheckpoint().containerId(), segments)));
         var merged = new Findings(FsckCheckpoint.createInitial(0));
         getCheckpoints().forEach(merged::addAll);
+        // Every starting node needs this record. It counts with container 0, so that the counts of split checks add up.
+        if (containers.stream().anyMatch(findings -> findings.getCheckpoint().containerId() == 0)) {
+            new RetentionPauseRecords(objects, cluster.clusterId())
+                    .findDamage(Rereader.withBackoff(environment))
+                    .ifPresent(merged::addDamage);
+        }
         return merged;
     }
 

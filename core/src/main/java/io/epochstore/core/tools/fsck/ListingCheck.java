@@ -62,17 +62,23 @@ final class ListingCheck {
 
     void findLeaks(Position start) {
         long firstEpoch = context.options().firstEpoch();
-        // A check of all epochs is a single listing, which also finds the keys outside every epoch.
-        boolean allEpochs = firstEpoch == Format.FIRST_EPOCH;
-        long lastEpoch =
-                allEpochs ? firstEpoch : inspector.getVersion().journal().epoch();
+        long lastEpoch = firstEpoch == Format.FIRST_EPOCH
+                ? firstEpoch
+                : inspector.getVersion().journal().epoch();
         for (long epoch = Math.max(firstEpoch, start.epoch()); epoch <= lastEpoch; epoch++) {
-            String prefix = allEpochs
-                    ? ChunkKey.formatContainerPrefix(store.containerId())
-                    : ChunkKey.formatEpochPrefix(store.containerId(), epoch);
-            checkPrefix(prefix, epoch, epoch == start.epoch() ? start.listCursor() : null);
+            checkPrefix(
+                    formatPrefix(context.options(), store.containerId(), epoch),
+                    epoch,
+                    epoch == start.epoch() ? start.listCursor() : null);
         }
         confirmSuspects();
+    }
+
+    /** A check of all epochs is a single listing, which also finds the keys outside every epoch. */
+    static String formatPrefix(FsckOptions options, int containerId, long epoch) {
+        return options.firstEpoch() == Format.FIRST_EPOCH
+                ? ChunkKey.formatContainerPrefix(containerId)
+                : ChunkKey.formatEpochPrefix(containerId, epoch);
     }
 
     private void verifyUnreferenced(List<ChunkKey> markedKeys) {

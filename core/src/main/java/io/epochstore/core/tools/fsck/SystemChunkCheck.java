@@ -56,7 +56,8 @@ final class SystemChunkCheck {
         context.verifyAll(
                 sample,
                 copy -> copy.wasRead() ? verifyLogChunk(copy.header) : verifyOtherCopy(copy.key),
-                (version, copy) -> version.journal().isLiveLog(copy.key));
+                (version, copy) ->
+                        version.journal().isLiveLog(copy.key) && (copy.wasRead() || isInListedBucket(copy.key)));
     }
 
     /** Returns whether all table chunks are intact. */
@@ -86,7 +87,7 @@ final class SystemChunkCheck {
             context.verifyAll(
                     seals.stream().filter(this::isInListedBucket).toList(),
                     this::verifySeal,
-                    SystemChunkCheck::isUnrepaired);
+                    (version, seal) -> isInListedBucket(seal) && isUnrepaired(version, seal));
         }
         return intact;
     }

@@ -51,7 +51,7 @@ final class SampleStore {
     static final int EXTENT_BYTES = 100;
     static final PackKey LIVE_PACK = new PackKey(0, 1, 0);
     static final PackKey ABANDONED_PACK = new PackKey(0, 1, 2);
-    private static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 2, List.of("bucket"));
+    static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 2, List.of("bucket"));
 
     private final InMemoryObjectStore objects = new InMemoryObjectStore(() -> 0);
     private final ContainerStore store = new ContainerStore(objects, CLUSTER.clusterId(), 0);

@@ -1,8 +1,11 @@
 package io.epochstore.core.tools.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.Append;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.WriterKey;
@@ -12,12 +15,15 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -325,6 +331,50 @@ class RepairTest {
             cluster.sleepMillis(120_000);
 
             assertThat(fixture.getInfo().startOffset() % appendBytes).isZero();
+        });
+    }
+
+    @Test
+    void queriesAreRetryableWhileARepairReservesTheContainer() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            fixture.owner.process().kill();
+            fixture.damageObject(fixture.getFirstChunkKey(), InjectedDamage.Kind.DELETE);
+            var reserved = new CompletableFuture<Void>();
+            cluster.store.setFaultInjector(request -> {
+                if (request.operation() == StoreRequest.Operation.CREATE
+                        && request.key().contains("/table/")) {
+                    reserved.complete(null);
+                    return new StoreFault.Hold(new CompletableFuture<>());
+                }
+                return new StoreFault.None();
+            });
+            var _ = cluster.startRepair();
+            cluster.await(reserved);
+
+            fixture.owner = cluster.startNode();
+
+            assertThatThrownBy(fixture::getInfo)
+                    .hasMessageContaining("a repair reserves")
+                    .isInstanceOfSatisfying(
+                            ContainerException.class,
+                            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+        });
+    }
+
+    @Test
+    void auditDoesNotReportARepairedEpochRecord() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.replaceOwner();
+            fixture.replaceOwner();
+            fixture.damageObject("c3/epoch/E2", InjectedDamage.Kind.DELETE);
+            fixture.repairOnce();
+
+            fixture.collectGarbage();
+
+            assertThat(fixture.owner.container().getStatus().damage().objects()).isEmpty();
         });
     }
 }
