@@ -7,7 +7,7 @@ After the loss of a table chunk and of a journal or epoch record, a segment was 
 
 **Fix.** Journal slot 1 repeats the chunks with which its epoch begins. `LostPublications` infers from the surviving records whether a lost one published an absent chunk. The affected segments are then sealed, their policies cleared, and both reported. Lost suspect intervals clear the age limits.
 
-**Remains.** With several lost records, or a lost epoch record from before format 4, an absent chunk still passes for a collected one. Reporting every such case would seal all segments after a loss that costs nothing.
+**Remains.** [Some combinations of losses](bug-repair-hides-lost-table-chunk.md) are still not reported.
 
 **Cost.** Slot 1 grows by the list of tables.
 

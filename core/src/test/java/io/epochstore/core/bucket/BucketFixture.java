@@ -31,7 +31,6 @@ final class BucketFixture {
     final BucketEditor editor;
     final Environment environment;
     final Scheduler scheduler;
-    final Environment environment;
 
     private final Simulation simulation;
     private final Map<String, SimulatedObjectStore> stores = new HashMap<>();
