@@ -51,6 +51,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     }
 
     @Override
+    public boolean locksKeyDuringUpload() {
+        return delegate.locksKeyDuringUpload();
+    }
+
+    @Override
     public String getName() {
         return delegate.getName();
     }

@@ -88,6 +88,11 @@ public interface ObjectStore {
      */
     OptionalLong estimateTimeMillis();
 
+    /** Returns whether a single bucket is known to make all requests for a key wait for an upload of it. Does not block. */
+    default boolean locksKeyDuringUpload() {
+        return false;
+    }
+
     /** Returns the bucket and prefix of a single bucket, without its endpoint. */
     default String getName() {
         return "unnamed";

@@ -96,6 +96,12 @@ final class VerifyingBucket implements ObjectStore {
         return clock.get();
     }
 
+    @Override
+    public boolean locksKeyDuringUpload() {
+        ObjectStore bucket = verified;
+        return bucket != null && bucket.locksKeyDuringUpload();
+    }
+
     private ObjectStore requireBucket() {
 
         ObjectStore bucket = verified;

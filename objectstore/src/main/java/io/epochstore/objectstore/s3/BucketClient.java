@@ -32,6 +32,7 @@ final class BucketClient implements AutoCloseable {
     private final StoreClock storeClock;
     private final DateHeaderParser dateParser = new DateHeaderParser();
     private volatile boolean seaweedFsDetected;
+    private volatile boolean minioDetected;
 
     /** Takes ownership of {@code transport}. */
     BucketClient(
@@ -61,6 +62,11 @@ final class BucketClient implements AutoCloseable {
     /** Returns whether any response so far came from SeaweedFS. */
     boolean isSeaweedFsDetected() {
         return seaweedFsDetected;
+    }
+
+    /** Returns whether any response so far came from MinIO. */
+    boolean isMinioDetected() {
+        return minioDetected;
     }
 
     S3Request newBucketRequest(HttpMethod method) {
@@ -124,6 +130,9 @@ final class BucketClient implements AutoCloseable {
             }
             if (SeaweedFsDetector.isSeaweedFs(response)) {
                 seaweedFsDetected = true;
+            }
+            if (!minioDetected && MinioDetector.isMinio(response)) {
+                minioDetected = true;
             }
             return response;
         });

@@ -5,7 +5,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.regex.Pattern;
 
-/** Recognizes MinIO's distributed mode without administrative credentials. */
+/** Recognizes MinIO and its distributed mode without administrative credentials. */
 final class MinioDetector {
     /** MinIO has this route only in distributed mode. Otherwise its S3 API answers, with an error document. */
     static final String DISTRIBUTED_MODE_PATH = "/minio/grid/v1";
@@ -18,6 +18,10 @@ final class MinioDetector {
     /** Decodes the response to a GET of an absent key. */
     static boolean decodeIsMinio(FullHttpResponse response) throws ErrorResponseException {
         throwIfUnavailable(response);
+        return isMinio(response);
+    }
+
+    static boolean isMinio(FullHttpResponse response) {
         HttpHeaders responseHeaders = response.headers();
         return responseHeaders.get(HttpHeaderNames.SERVER, "").startsWith("MinIO")
                 || HOST_ID_SYNTAX.matcher(responseHeaders.get("x-amz-id-2", "")).matches();

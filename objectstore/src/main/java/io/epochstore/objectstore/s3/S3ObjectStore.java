@@ -107,6 +107,11 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
+    public boolean locksKeyDuringUpload() {
+        return client.isMinioDetected();
+    }
+
+    @Override
     public String getName() {
         return "s3://" + client.getUri().bucket() + "/" + keyPrefix;
     }

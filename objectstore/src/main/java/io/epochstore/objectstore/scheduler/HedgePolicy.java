@@ -3,6 +3,7 @@ package io.epochstore.objectstore.scheduler;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ final class HedgePolicy {
 
     private static final int FAILURES_BEFORE_PROBING = 4;
 
+    /** A probe finds a key's lock only after the earlier upload has reached the store, which a busy proxy delays. */
+    private static final long LOCKED_KEY_DELAY_NANOS = 2_000_000_000;
+
     /** Size class n has the requests below 16 KiB times 4^n. */
     private static final int SIZE_CLASS_COUNT = 7;
 
@@ -35,9 +39,11 @@ final class HedgePolicy {
     private final Budget ordinary = new Budget(2, Duration.ofMillis(500), 2 << 20, 0.05, 4 << 20);
     private final MovingMedian[] latencies = new MovingMedian[2 * SIZE_CLASS_COUNT];
     private final @Nullable Duration fixedDelay;
+    private final BooleanSupplier locksKeys;
     private long createAnswerNanos;
 
-    HedgePolicy(@Nullable Duration fixedDelay, long nowNanos) {
+    HedgePolicy(@Nullable Duration fixedDelay, BooleanSupplier locksKeys, long nowNanos) {
+        this.locksKeys = locksKeys;
         this.createAnswerNanos = nowNanos;
         this.fixedDelay = fixedDelay;
         Arrays.setAll(latencies, _ -> new MovingMedian());
@@ -53,9 +59,11 @@ final class HedgePolicy {
     }
 
     long getDelayNanos(Request<?> request) {
-        if (fixedDelay != null) {
-            return fixedDelay.toNanos();
-        }
+        long delayNanos = fixedDelay == null ? getMeasuredDelayNanos(request) : fixedDelay.toNanos();
+        return locksKey(request) ? Math.max(delayNanos, LOCKED_KEY_DELAY_NANOS) : delayNanos;
+    }
+
+    private long getMeasuredDelayNanos(Request<?> request) {
         MovingMedian latency = getLatency(request);
         long delayNanos = Math.max(
                 getBudget(request).minDelayNanos,
@@ -68,13 +76,14 @@ final class HedgePolicy {
      * Returns whether the next attempt of a create should first ask if its key exists, which costs a round trip.
      *
      * <p>A server that finds the key present may reset the connection during every upload. MinIO locks a key during an
-     * upload, so while all uploads stall, each copy would delay a successor's seal further. A probe waits for that lock.
+     * upload, so a copy gains nothing there, and each incomplete copy of a paused process delays a successor's seal by
+     * another 30 s. A probe waits for that lock. On other stores, a copy is probed while all uploads stall.
      */
     boolean needsProbe(Request<?> request) {
-        boolean large = request.sizeBytes > MAX_UNPROBED_BYTES;
+        boolean costly = request.sizeBytes > MAX_UNPROBED_BYTES || locksKey(request);
         return request instanceof Request.Create
-                && (request.transientFailureCount >= (large ? 1 : FAILURES_BEFORE_PROBING)
-                        || (request.inFlightCount > 0 && (large || createAnswerNanos - request.submitNanos <= 0)));
+                && (request.transientFailureCount >= (costly ? 1 : FAILURES_BEFORE_PROBING)
+                        || (request.inFlightCount > 0 && (costly || createAnswerNanos - request.submitNanos <= 0)));
     }
 
     /** The balance may become negative, so that a request of any size can be hedged. */
@@ -98,6 +107,10 @@ final class HedgePolicy {
             long earnedBytes = (long) (budget.copyFraction * (REQUEST_COST_BYTES + request.sizeBytes));
             budget.balanceBytes = Math.min(budget.maxBalanceBytes, budget.balanceBytes + earnedBytes);
         }
+    }
+
+    private boolean locksKey(Request<?> request) {
+        return request instanceof Request.Create && locksKeys.getAsBoolean();
     }
 
     private static boolean isHedgeable(Request<?> request) {

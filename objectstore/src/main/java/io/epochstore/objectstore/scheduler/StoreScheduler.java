@@ -84,7 +84,8 @@ public final class StoreScheduler {
         this.limits = new BucketLimits(maxConnections, environment.clock().nanoTime());
         this.retries =
                 new RetrySchedule(environment.random(), environment.clock().nanoTime());
-        this.hedges = new HedgePolicy(hedgeDelay, environment.clock().nanoTime());
+        this.hedges = new HedgePolicy(
+                hedgeDelay, bucket::locksKeyDuringUpload, environment.clock().nanoTime());
     }
 
     /** Returns a view of the bucket that gets an equal share of each class, such as that of one container. */

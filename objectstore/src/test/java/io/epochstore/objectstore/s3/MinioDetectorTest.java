@@ -27,6 +27,7 @@ class MinioDetectorTest {
             server.setResponse(403, body, header);
 
             assertThat(stores.findUnsafeServers()).hasSize(expectedFindingCount);
+            assertThat(stores.getBuckets().getFirst().locksKeyDuringUpload()).isEqualTo(!header.contains("AmazonS3"));
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
@@ -24,12 +25,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestHedgingTest {
     private static final Duration STALL = Duration.ofMinutes(1);
 
     private final Simulation simulation = new Simulation(1);
     private final SimulatedObjectStore store = new SimulatedObjectStore(simulation);
+    private boolean locksKeys;
 
     @Test
     void fastRequestsAreSentOnce() {
@@ -66,6 +69,35 @@ class RequestHedgingTest {
         store.setFaultInjector(_ -> new StoreFault.Delay(STALL));
         createAndRead();
         assertThat(store.getRequestCount(Operation.CREATE)).isEqualTo(1);
+    }
+
+    /** Reads wait for the lock from {@code lockDelayMillis} on, and another create is answered meanwhile. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000})
+    void lockedKeyGetsOneUploadWhileOtherCreatesSucceed(int lockDelayMillis) {
+        locksKeys = true;
+        store.setFaultInjector(request -> request.key().equals("key")
+                        && (request.operation() == Operation.CREATE
+                                || simulation.getElapsedTime().toMillis() >= lockDelayMillis)
+                ? new StoreFault.Delay(STALL)
+                : new StoreFault.None());
+
+        runClient((client, scheduler, allocator) -> {
+            ByteBuf content = allocator.buffer().writeByte(7);
+            var stalled = client.createAsync("key", content, scheduler);
+            client.create("other", content);
+            scheduler.await(stalled);
+            content.release();
+        });
+
+        assertThat(store.getRequestCount(Operation.CREATE)).isEqualTo(2);
+    }
+
+    @Test
+    void createThatNeverLocksItsKeyIsCopied() {
+        locksKeys = true;
+        stallOriginal(Operation.CREATE, new StoreFault.None());
+        assertThat(createAndRead()).isLessThan(Duration.ofSeconds(3));
     }
 
     @Test
@@ -137,7 +169,12 @@ class RequestHedgingTest {
         var duration = new AtomicReference<Duration>();
         simulation.run(environment -> {
             var client = new StoreScheduler(
-                            store.connect("client", environment, allocator),
+                            new ForwardingObjectStore(store.connect("client", environment, allocator)) {
+                                @Override
+                                public boolean locksKeyDuringUpload() {
+                                    return locksKeys;
+                                }
+                            },
                             environment,
                             SchedulerSettings.DEFAULT::maxConnections,
                             null)
