@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 public record ProbeObjects(ObjectStore bucket, Environment environment) {
     public static final String KEY_PREFIX = "probe/";
 
+    /** The key that running nodes create to measure a bucket. It counts as expired, so any process may delete it. */
+    public static final String HEALTH_KEY = KEY_PREFIX + "T0-0000000000000000";
+
     /** An older object is no longer in use. */
     public static final Duration MAX_AGE = Duration.ofMinutes(5);
 

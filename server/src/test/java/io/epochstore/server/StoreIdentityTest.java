@@ -79,9 +79,8 @@ class StoreIdentityTest {
         waitUntil(
                 "no probe object remains",
                 () -> Stream.of(copy, cluster.getStore())
-                        .allMatch(bucket -> bucket.list(ProbeObjects.KEY_PREFIX, null)
-                                .objects()
-                                .isEmpty()));
+                        .allMatch(bucket -> bucket.list(ProbeObjects.KEY_PREFIX, null).objects().stream()
+                                .allMatch(object -> object.key().equals(ProbeObjects.HEALTH_KEY))));
     }
 
     @Test

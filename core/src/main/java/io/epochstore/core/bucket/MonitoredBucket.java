@@ -12,6 +12,7 @@ import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
@@ -123,10 +124,12 @@ final class MonitoredBucket extends ForwardingObjectStore {
         if (ticksSinceProbe >= PROBE_INTERVAL_TICKS
                 && (required || slow || getStalledTicks() >= PROBE_INTERVAL_TICKS)) {
             ticksSinceProbe = 0;
-            // The object is created with the bytes just read from it, so the probe changes nothing.
             startProbe(() -> readBytes(ClusterRecord.KEY, ByteRange.all())
-                    .map(bytes -> create(ClusterRecord.KEY, Unpooled.wrappedBuffer(bytes))));
-        } else if (reads.ticksSinceResponse() % idleIntervalTicks == 0) {
+                    .map(_ -> create(ProbeObjects.HEALTH_KEY, Unpooled.wrappedBuffer(new byte[1]))));
+        } else if ((delegate instanceof VerifyingBucket ? ticksSinceProbe : reads.ticksSinceResponse())
+                        % idleIntervalTicks
+                == 0) {
+            // Other responses do not show that an added bucket still has its identity.
             startProbe(() -> exists(ClusterRecord.KEY));
         }
     }

@@ -1,5 +1,6 @@
 package io.epochstore.core.bucket;
 
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
@@ -69,7 +70,16 @@ final class VerifyingBucket implements ObjectStore {
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        return retired ? Optional.empty() : requireBucket().read(key, range);
+        if (retired) {
+            return Optional.empty();
+        }
+        Optional<ObjectContent> content = requireBucket().read(key, range);
+        if (content.isEmpty() && key.equals(ClusterRecord.KEY)) {
+            // A bucket can lose its objects without an outage.
+            expireVerification();
+            return requireBucket().read(key, range);
+        }
+        return content;
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.table.TableChunkDecoder;
@@ -48,7 +49,7 @@ final class DamageMonitor {
     private Duration runPass() {
         context.getScheduler().await(damage.whenDamaged());
         // An idle owner has no other way to notice that a repair has claimed the next epoch.
-        tryRead(() -> store.throwIfSuperseded(getJournal().epoch()));
+        tryRead(this::throwIfNextRecordExists);
         List<Damage.DamagedObject> objects = new ArrayList<>(damage.getDamage().objects());
         Collections.shuffle(objects, context.environment().random());
         objects.sort(Comparator.comparing(object -> !object.metadata()));
@@ -61,6 +62,14 @@ final class DamageMonitor {
             }
         }
         return INTERVAL;
+    }
+
+    /** One GET suffices, since a wrong 404 permits nothing, and the next pass repeats it. */
+    private void throwIfNextRecordExists() {
+        var nextRecord = new EpochKey(store.containerId(), getJournal().epoch() + 1);
+        if (store.objects().exists(nextRecord.format())) {
+            throw new FencedException(nextRecord, "a later epoch exists");
+        }
     }
 
     private boolean isResolved(ChunkKey key) {

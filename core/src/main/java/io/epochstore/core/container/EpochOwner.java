@@ -221,6 +221,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     }
 
     @Override
+    public CompletableFuture<Void> confirmSlots(long endOffset) {
+        return new LogConfirmer(context, versions).confirmSlots(endOffset);
+    }
+
+    @Override
     public void onCommitted(LiveChunk chunk, long latencyNanos) {
         tails.onCommitted(chunk);
         background.onCommitted(chunk);
@@ -263,9 +268,10 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         CompletableFuture<Void> answered = commands.drain(refusal);
         EpochLog epochLog = log.getEpochLog();
         return CompletableFuture.allOf(answered, epochLog.stopWriting())
-                .thenCombineAsync(
-                        context.journal().stopWriting(),
-                        (_, lastVersion) -> {
+                // A log slot may need a journal record to commit.
+                .thenCompose(_ -> context.journal().stopWriting())
+                .thenApplyAsync(
+                        lastVersion -> {
                             List<StoredLogHeader> headers = state.getSnapshot().log().stream()
                                     .map(LiveChunk::toStoredHeader)
                                     .toList();

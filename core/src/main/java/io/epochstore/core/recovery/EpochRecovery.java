@@ -143,13 +143,13 @@ final class EpochRecovery {
 
         // The owner can now mark nothing more, so no slot from this version's log start can be collected.
         JournalState state = replayJournal();
-        if (log.advanceStart(state.logStart())) {
+        if (log.advanceStart(state.logStart()) || log.advanceProvenOffset(state.committedLogOffset())) {
             scanLog(state, hint);
         }
         SealedEnd logSeal = sealer.seal(log);
         RecoveredState recovered = buildState(state, logSeal.offset());
-        List<LogHeader> minoritySlots =
-                logSequence.selectMinoritySlots(log.getCommittedContents().values(), log.getCommittedOffset());
+        List<LogHeader> minoritySlots = logSequence.selectMinoritySlots(
+                log.getCommittedContents().values(), log.getCommittedOffsetWithoutJournal());
         List<LogKey> extraCopies;
         try {
             extraCopies = logSequence.copyToChunkBucket(minoritySlots);
@@ -260,6 +260,7 @@ final class EpochRecovery {
 
     private void scanLog(JournalState state, Runnable scanOwnLog) {
         log.advanceStart(state.logStart());
+        log.advanceProvenOffset(state.committedLogOffset());
         runBoth(scanOwnLog, () -> readInheritedLog(state));
     }
 

@@ -2,7 +2,6 @@ package io.epochstore.core.recovery;
 
 import io.epochstore.core.api.ListedEpoch;
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BucketBehindException;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -98,13 +97,15 @@ final class EpochSearch {
         List<ChunkKey> evidence = Stream.<ChunkKey>of(
                         nextRecord,
                         getKey(epoch + 2),
-                        firstSlot.inBucket(EpochPlacement.locateRecord(store, epoch + 1)),
+                        firstSlot.inBucket(store.locateEpochRecord(epoch + 1)),
                         firstSlot,
                         new LogKey(store.containerId(), epoch + 1, 0))
                 .distinct()
                 .toList();
         int firstPresent = probeKeys(evidence).indexOf(true);
-        if (firstPresent >= 0 && !(evidence.get(firstPresent) instanceof EpochKey) && !store.isSuperseded(epoch)) {
+        if (firstPresent >= 0
+                && !(evidence.get(firstPresent) instanceof EpochKey)
+                && !store.objects().exists(nextRecord.format())) {
             throw CorruptObjectException.forMissingObject(
                     nextRecord, evidence.get(firstPresent) + " was written after it");
         }

@@ -1,5 +1,6 @@
 package io.epochstore.core.recovery;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.format.layout.BucketBehindException;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
@@ -37,8 +38,11 @@ final class SlotScanner<T> {
     private final NavigableMap<Long, CorruptObjectException> corruptions = new TreeMap<>();
     private long startOffset;
 
-    /** Some slot's header states that every slot below this offset is committed. */
+    /** Some slot's header, or the journal, states that every slot below this offset is committed. */
     private long provenOffset;
+
+    /** Like {@link #provenOffset}, without the journal. */
+    private long headerOffset;
 
     /** The owner reported, outside the store, that every slot below this offset is committed. */
     private long reportedOffset;
@@ -55,6 +59,14 @@ final class SlotScanner<T> {
     /** Makes {@link #getEndOffset} fail below {@code offset}, which the owner reported as its committed offset. */
     void requireEndAtLeast(long offset) {
         reportedOffset = Math.max(reportedOffset, offset);
+    }
+
+    /** Records that the journal proves every slot below {@code offset} committed, and returns whether that is new. */
+    @CanIgnoreReturnValue
+    boolean advanceProvenOffset(long offset) {
+        boolean advanced = offset > provenOffset;
+        provenOffset = Math.max(provenOffset, offset);
+        return advanced;
     }
 
     /** Reads the last slot that the owner reported as committed, if any. */
@@ -196,6 +208,11 @@ final class SlotScanner<T> {
         return Math.max(provenOffset, reportedOffset);
     }
 
+    /** Like {@link #getCommittedOffset}, but ignores {@link #advanceProvenOffset}. */
+    long getCommittedOffsetWithoutJournal() {
+        return Math.max(headerOffset, reportedOffset);
+    }
+
     /** Returns all owner content that has been read, including any above the end. */
     SortedMap<Long, T> getReadContents() {
         return Collections.unmodifiableSortedMap(contents);
@@ -242,13 +259,14 @@ final class SlotScanner<T> {
             case Slot.Absent<T> _ -> {}
             case Slot.Sealed<T> seal -> {
                 seals.add(offset);
-                provenOffset = Math.max(provenOffset, seal.committedOffset());
+                headerOffset = Math.max(headerOffset, seal.committedOffset());
             }
             case Slot.Written<T> written -> {
                 contents.put(offset, written.content());
-                provenOffset = Math.max(provenOffset, written.committedOffset());
+                headerOffset = Math.max(headerOffset, written.committedOffset());
             }
         }
+        advanceProvenOffset(headerOffset);
     }
 
     long findFirstUnwritten() {

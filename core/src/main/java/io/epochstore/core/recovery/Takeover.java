@@ -36,7 +36,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -387,8 +386,7 @@ public final class Takeover {
 
     /** A later epoch collects its predecessor's objects, so an absence proves a loss only in the latest epoch. */
     private boolean mayBeCollected(EpochRecovery recovery, CorruptObjectException exception) {
-        // A failure that rereads have confirmed gets no further attempt, so one wrong 404 must not decide.
-        return exception.isMissing() && IntStream.range(0, 2).anyMatch(_ -> store.isSuperseded(recovery.getEpoch()));
+        return exception.isMissing() && store.isSuperseded(recovery.getEpoch());
     }
 
     private RecoveredState claimNextEpoch(String ownerId, TakeoverHint hint, Duration reservation) {

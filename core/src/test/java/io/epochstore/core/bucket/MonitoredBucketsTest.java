@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import io.netty.buffer.Unpooled;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +114,44 @@ class MonitoredBucketsTest {
             assertThat(fixture.getObjects("b")).isEmpty();
             assertThatThrownBy(() -> buckets.getStore().exists("key.b2")).hasMessageContaining("lacks the identity");
             assertThat(buckets.getListedBuckets()).containsExactly(0, 1, 3);
+        });
+    }
+
+    @Test
+    void busyBucketThatIsEmptiedWithoutAnOutageBecomesUnreachable() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.LOG, List.of("a", "b", "c"), List.of());
+            MonitoredBuckets buckets = fixture.startNode();
+            assertThat(buckets.findUnusableBuckets(Duration.ofSeconds(5))).isEmpty();
+
+            fixture.getObjects("b").clear();
+            fixture.runTicks(buckets, 15, () -> {
+                var _ = buckets.getStore().readAsync("key.b2", ByteRange.all(), fixture.scheduler);
+            });
+
+            assertThat(buckets.isReachable(2)).isFalse();
+            assertThatThrownBy(() -> buckets.getStore().exists("key.b2")).hasMessageContaining("lacks the identity");
+        });
+    }
+
+    @Test
+    void lateProbeDoesNotRestoreTheIdentityOfAnEmptiedBucket() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.LOG, List.of("a", "b", "c"), List.of());
+            var release = new CompletableFuture<Void>();
+            fixture.getStore("b")
+                    .setFaultInjector(request -> request.operation() == StoreRequest.Operation.CREATE
+                            ? new StoreFault.Hold(release)
+                            : new StoreFault.None());
+            fixture.runTicks(fixture.startNode(), 2);
+
+            fixture.getObjects("b").clear();
+            release.complete(null);
+            fixture.scheduler.sleep(Duration.ofSeconds(1));
+
+            assertThat(fixture.getObjects("b")).containsOnlyKeys(ProbeObjects.HEALTH_KEY);
+            assertThat(fixture.startNode().findUnusableBuckets(Duration.ofSeconds(5)))
+                    .containsExactly(2);
         });
     }
 

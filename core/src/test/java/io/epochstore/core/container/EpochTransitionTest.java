@@ -18,6 +18,7 @@ import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest.Operation;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +29,7 @@ class EpochTransitionTest {
     private static final String SECOND_RECORD = "c3/epoch/E2";
 
     @Test
-    void handoffNeedsNoSealAndNoRead() {
+    void handoffNeedsNoSealAndReadsOnlyToConfirmLogSlots() {
         runScenario(cluster -> {
             Container owner = cluster.openContainer("owner");
             Writer writer = cluster.createSegment(owner, "a");
@@ -37,7 +38,17 @@ class EpochTransitionTest {
             HandoffOffer offer = cluster.await(target.createOffer(1));
             cluster.sleepMillis(500);
             Set<String> keys = new LinkedHashSet<>();
-            cluster.store.addObserver(request -> keys.add(request.operation() + " " + request.key()));
+            Set<String> createdKeys = new LinkedHashSet<>();
+            cluster.store.addObserver(request -> {
+                // A hedged create reads its own object back.
+                String clientKey = request.clientName() + " " + request.key();
+                if (request.operation() != Operation.READ || !createdKeys.contains(clientKey)) {
+                    keys.add(request.operation() + " " + request.key());
+                }
+                if (request.operation() == Operation.CREATE) {
+                    createdKeys.add(clientKey);
+                }
+            });
 
             CompletableFuture<Long> lastAppend = cluster.startAppend(owner, writer.newAppend(1, "one"));
             cluster.await(
@@ -47,9 +58,11 @@ class EpochTransitionTest {
             assertThat(keys)
                     .containsExactlyInAnyOrder(
                             "CREATE c3/E1/log/O2",
+                            "READ c3/E1/journal/O5",
                             "CREATE c3/epoch/E2",
                             "CREATE c3/E2/journal/O1",
-                            "CREATE c3/E2/log/O0");
+                            "CREATE c3/E2/log/O0",
+                            "READ c3/E2/journal/O3");
             assertThat(cluster.await(lastAppend)).isZero();
             assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("onetwo");
         });

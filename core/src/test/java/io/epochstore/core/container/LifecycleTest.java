@@ -81,9 +81,9 @@ class LifecycleTest {
 
             assertThat(cluster.await(written)).isEqualTo(3);
             assertThat(cluster.await(redirected)).isEqualTo(6);
-            // Drain, seal, read the seals, claim, commit.
+            // Drain, seal, read the seals, claim, commit. Each of the two log slots is also confirmed.
             assertThat(cluster.simulation.getElapsedTime().minus(start).dividedBy(roundTrip))
-                    .isLessThanOrEqualTo(5);
+                    .isLessThanOrEqualTo(7);
             assertThat(status.epoch()).isEqualTo(2);
             assertThat(status.takeover().listRequestCount()).isZero();
             assertThat(cluster.await(source.getTermination()).reason()).isEqualTo(Termination.Reason.HANDED_OFF);

@@ -83,10 +83,10 @@ class LongReadTest {
                 }
             }
 
-            // A full window of 42 requests would delay each PUT by 1,050 ms.
+            // A full window of 42 requests would delay both the PUT and its confirmation by 1,050 ms.
             List<Long> sortedMillis =
                     appendMillis.stream().map(cluster::await).sorted().toList();
-            assertThat(sortedMillis.get(sortedMillis.size() / 2)).isLessThan(500);
+            assertThat(sortedMillis.get(sortedMillis.size() / 2)).isLessThan(750);
         });
     }
 

@@ -28,7 +28,7 @@ class PurgeTest {
     private static final long SEGMENT_ID = Format.MAX_CONTAINERS + TestCluster.CONTAINER_ID;
 
     @Test
-    void truncatingOrDeletingAMillionChunksTakesOneRequestLikeAnAppend() {
+    void truncatingOrDeletingAMillionChunksTakesTheRequestsOfOneAppend() {
         runScenario(
                 ContainerConfig.DEFAULT,
                 /* seedCount= */ 1,
@@ -50,9 +50,9 @@ class PurgeTest {
                         requests.clear();
                         operation.run();
                         assertThat(requests)
-                                .singleElement()
-                                .matches(request -> request.operation() == Operation.CREATE
-                                        && request.key().contains("/log/"));
+                                .extracting(request -> request.operation() + " "
+                                        + request.key().replaceAll("/O\\d+$", ""))
+                                .containsExactly("CREATE c3/E2/log", "READ c3/E2/journal");
                     }
                 });
     }

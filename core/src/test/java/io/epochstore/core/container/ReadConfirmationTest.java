@@ -7,6 +7,7 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
@@ -69,7 +70,12 @@ class ReadConfirmationTest {
                             ? TestCluster.TRANSIENT_FAILURE
                             : new StoreFault.None();
                 }
-                return request.key().contains("/log/")
+                if (request.key().contains("/log/")) {
+                    return new StoreFault.None();
+                }
+                // This GET completes the commit.
+                return request.operation() == StoreRequest.Operation.READ
+                                && request.key().contains("/journal/")
                         ? new StoreFault.HoldResponse(responses)
                         : new StoreFault.Hold(probes);
             });
@@ -85,6 +91,43 @@ class ReadConfirmationTest {
             probes.complete(null);
 
             cluster.assertFailure(ErrorCode.NOT_OWNER, read);
+        });
+    }
+
+    @Test
+    void lossOfTheNextEpochRecordPermitsNoStaleRead() {
+        runScenario(cluster -> {
+            Container zombie = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(zombie, "truck");
+            cluster.sleepMillis(2000);
+            cluster.append(cluster.openContainer("b"), writer.newAppend(1, "one"));
+
+            assertThat(cluster.getObjects().remove("c3/epoch/E2")).isNotNull();
+
+            cluster.assertFailure(ErrorCode.NOT_OWNER, zombie.getSegmentInfo(writer.segmentId()));
+        });
+    }
+
+    @Test
+    void epochIsSupersededInSpiteOfOneWrongAbsenceOrOneLostObject() {
+        runScenario(cluster -> {
+            var store = new ContainerStore(
+                    cluster.store.connect("tool", cluster.environment, cluster.allocator),
+                    TestCluster.CLUSTER.clusterId(),
+                    TestCluster.CONTAINER_ID);
+            cluster.openContainer("a").close();
+            assertThat(store.isSuperseded(1)).isFalse();
+            cluster.openContainer("b").close();
+
+            cluster.injectFault(request -> request.key().endsWith("/epoch/E2"), new StoreFault.ReportAbsent());
+            assertThat(store.isSuperseded(1)).isTrue();
+
+            assertThat(cluster.getObjects().remove("c3/E2/journal/O1")).isNotNull();
+            var responseCount = new AtomicInteger();
+            cluster.injectFault(
+                    request -> request.clientName().equals("tool") && responseCount.getAndIncrement() == 0,
+                    new StoreFault.ReportAbsent());
+            assertThat(store.isSuperseded(1)).isTrue();
         });
     }
 

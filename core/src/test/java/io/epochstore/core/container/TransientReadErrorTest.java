@@ -65,7 +65,9 @@ class TransientReadErrorTest {
             Container container = cluster.openContainer("b");
             cluster.injectFault(
                     request -> request.operation() == Operation.READ
-                            && !request.key().contains("epoch"),
+                            // The ownership probe still gets its answers.
+                            && !request.key().contains("epoch")
+                            && !request.key().equals("c3/E3/journal/O1"),
                     fault);
             List<CompletableFuture<Long>> attempts = new ArrayList<>();
             for (int index = 0; index < 12; index++) {

@@ -230,6 +230,12 @@ final class TestNode {
             log = new EpochLog(store, state.journal(), scheduler, executor, this);
         }
 
+        /** Confirms at once, so that the log seals alone must stop this owner. */
+        @Override
+        public CompletableFuture<Void> confirmSlots(long endOffset) {
+            return CompletableFuture.completedFuture(null);
+        }
+
         @Override
         public void onCommitted(LogChunk chunk) {
             chunk.close();

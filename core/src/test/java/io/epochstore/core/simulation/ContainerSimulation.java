@@ -296,6 +296,8 @@ final class ContainerSimulation {
     private List<ChunkKey> findDataKeys() {
         return monitor.findDataKeys().stream()
                 .filter(key -> !cluster.getBuckets().isRetired(key.format()))
+                // The key of a permanent seal is never deleted, even if a fenced owner has filled it after a loss.
+                .filter(key -> !(cluster.getLostObjects().wasSealLost(key) && monitor.isPermanent(key.format())))
                 .toList();
     }
 

@@ -1,6 +1,8 @@
 package io.epochstore.core.simulation;
 
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
@@ -17,9 +19,9 @@ final class DefectiveStore extends ForwardingObjectStore {
     enum Defect {
         /** Reports a log chunk as created, but stores nothing. */
         LOSES_LOG_CHUNKS,
-        /** Reports every create of a log slot as successful, so an owner does not notice a seal. */
+        /** Reports every create of a log slot as successful, and journal slots as absent to existence probes, so an owner does not notice a seal. */
         HIDES_SEALS,
-        /** Reports epoch records as absent to existence probes, so a zombie confirms its ownership. */
+        /** Reports epoch records and first journal slots as absent to existence probes, so a zombie confirms its ownership. */
         HIDES_LATER_EPOCHS,
         /** Reports keys as deleted, but keeps them. */
         IGNORES_DELETES,
@@ -56,7 +58,10 @@ final class DefectiveStore extends ForwardingObjectStore {
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        if (defect == Defect.HIDES_LATER_EPOCHS && key.contains("/epoch/") && range instanceof ByteRange.Bounded) {
+        boolean hidden = defect == Defect.HIDES_LATER_EPOCHS
+                ? key.contains("/epoch/") || isFirstJournalSlot(key)
+                : defect == Defect.HIDES_SEALS && key.contains("/journal/") && !isFirstJournalSlot(key);
+        if (hidden && range instanceof ByteRange.Bounded) {
             return delegate.read(key + ".absent", range);
         }
         Optional<ObjectContent> content = delegate.read(key, range);
@@ -64,6 +69,10 @@ final class DefectiveStore extends ForwardingObjectStore {
             content.ifPresent(found -> found.bytes().retain());
         }
         return content;
+    }
+
+    private static boolean isFirstJournalSlot(String key) {
+        return ChunkKey.parse(key).orElse(null) instanceof JournalKey slot && slot.offset() == JournalState.FIRST_SLOT;
     }
 
     @Override

@@ -11,10 +11,14 @@ import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.StoreRequest;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** In half of the runs, makes the store lose one journal object of an epoch, its last log chunk, or the whole epoch. */
+/**
+ * In half of the runs, makes the store lose one journal object of an epoch, its last log chunk, or the whole epoch. Half of the
+ * other runs have {@link LogLossFaults}.
+ */
 final class LossFaults {
     private static final int STEPS_PER_RESTORE = 40;
     private static final int DELETES_PER_LOSS = 10;
@@ -24,19 +28,23 @@ final class LossFaults {
     private final RandomChoices choices;
     private final int stepsPerLoss;
     private final Set<EpochKey> affectedEpochs = new HashSet<>();
+    private final Optional<LogLossFaults> logLosses;
     private boolean enabled;
 
-    LossFaults(RunContext run) {
+    LossFaults(RunContext run, ReadFaults readFaults) {
         this.run = run;
         cluster = run.cluster();
         choices = run.choices();
         enabled = choices.drawOneIn(2);
         cluster.getSecondClaimants().setEnabled(!enabled);
+        logLosses =
+                !enabled && choices.drawOneIn(2) ? Optional.of(new LogLossFaults(run, readFaults)) : Optional.empty();
         stepsPerLoss = choices.drawMagnitude(10, 100);
         run.store().addObserver(this::observeRequest);
     }
 
     void runStep() {
+        logLosses.ifPresent(LogLossFaults::runStep);
         List<Instance> instances = cluster.getLiveInstances();
         if (!enabled || instances.isEmpty()) {
             return;

@@ -5,7 +5,10 @@ import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.simulation.History.ObjectLost;
 import io.epochstore.objectstore.InMemoryObjectStore;
@@ -24,7 +27,7 @@ final class LostObjects {
     private final InMemoryObjectStore store;
     private final History history;
     private final Map<JournalKey, byte[]> records = new LinkedHashMap<>();
-    private final Map<JournalKey, byte[]> seals = new LinkedHashMap<>();
+    private final Map<SystemChunkKey, byte[]> seals = new LinkedHashMap<>();
     private final Map<Integer, LostTail> tailsByContainer = new TreeMap<>();
 
     /** The newest objects of a container, whose loss only {@code evidence} shows. */
@@ -38,7 +41,21 @@ final class LostObjects {
     void loseJournalSlot(JournalKey key) {
         boolean seal = JournalRecord.readSlot(openStore(store, key), key) instanceof Slot.Sealed;
         history.getRarePaths().add(seal ? RarePath.JOURNAL_SEAL_LOST : RarePath.JOURNAL_RECORD_LOST);
-        (seal ? seals : records).put(key, removeObject(key.format()));
+        Map<? super JournalKey, byte[]> copies = seal ? seals : records;
+        copies.put(key, removeObject(key.format()));
+    }
+
+    void loseLogCopy(LogKey key) {
+        boolean seal = isLogSeal(key);
+        history.getRarePaths().add(seal ? RarePath.LOG_SEAL_LOST : RarePath.LOG_COPY_LOST);
+        byte[] content = removeObject(key.format());
+        if (seal) {
+            seals.put(key, content);
+        }
+    }
+
+    boolean isLogSeal(LogKey key) {
+        return new LogReader(openStore(store, key)).readSlot(key) instanceof Slot.Sealed;
     }
 
     void loseTail(int containerId, TakeoverHint evidence, List<String> keys) {
@@ -104,7 +121,7 @@ final class LostObjects {
         return Objects.requireNonNull(store.getObjects().remove(key));
     }
 
-    private static ContainerStore openStore(InMemoryObjectStore objects, JournalKey key) {
+    private static ContainerStore openStore(InMemoryObjectStore objects, ChunkKey key) {
         return new ContainerStore(objects, SimulatedCluster.CLUSTER_ID, key.containerId());
     }
 }

@@ -62,7 +62,7 @@ final class RandomFaults {
     private void injectFaults() {
         var mover = new ContainerMover(run);
         var clocks = new ClockFaults(run);
-        var losses = new LossFaults(run);
+        var losses = new LossFaults(run, readFaults);
         run.store()
                 .setFaultInjector(request -> cluster.getBuckets()
                         .chooseFault(request)

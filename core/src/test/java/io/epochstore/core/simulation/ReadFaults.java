@@ -71,6 +71,10 @@ final class ReadFaults {
         return fault;
     }
 
+    boolean isEnabled() {
+        return enabled;
+    }
+
     /** From now on, {@link #chooseFault} only records reads. */
     void endFaults() {
         enabled = false;

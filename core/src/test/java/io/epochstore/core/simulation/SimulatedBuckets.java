@@ -24,6 +24,7 @@ import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
@@ -77,6 +78,8 @@ public final class SimulatedBuckets {
     private int plannedLogBucketCount;
     private int lostBucket = NO_BUCKET;
     private int correctClockBucket = NO_BUCKET;
+    private int lossyBucket = NO_BUCKET;
+    private final Map<String, byte[]> lostClusterObjects = new HashMap<>();
     private TemporaryFault temporaryFault = NO_FAULT;
 
     private record TemporaryFault(int bucket, StoreFault fault, long endMillis) {}
@@ -168,13 +171,33 @@ public final class SimulatedBuckets {
         lostBucket = bucket;
     }
 
+    List<Integer> listLogBuckets() {
+        return latestRecord.listActive(Role.LOG);
+    }
+
+    /** Declares that the log bucket {@code bucket} loses objects, so that the outage of any other must end. */
+    void setLossyBucket(int bucket) {
+        lossyBucket = bucket;
+    }
+
+    /** Makes the bucket of {@link #setLossyBucket} lose its identity until {@link #restoreBucket}. */
+    void loseIdentity() {
+        Map<String, byte[]> objects = getClusterObjects(lossyBucket).getObjects();
+        lostClusterObjects.putAll(objects);
+        objects.clear();
+    }
+
     /** Ends the faults that stop containers. */
     void endTemporaryFault() {
+        if (lossyBucket != NO_BUCKET && lostBucket != lossyBucket) {
+            lostBucket = NO_BUCKET;
+        }
         temporaryFault = NO_FAULT;
     }
 
     /** Ends the outage of a log bucket. Until then, the cluster must work as if that bucket were lost. */
     public void restoreBucket() {
+        getClusterObjects(lossyBucket).getObjects().putAll(lostClusterObjects);
         lostBucket = NO_BUCKET;
     }
 
@@ -321,7 +344,9 @@ public final class SimulatedBuckets {
         private ObjectStore selectStore(String key) {
             if (!key.startsWith(ClusterRecord.KEY)
                     && !key.startsWith("buckets/")
-                    && !key.startsWith(RetentionPauseRecords.KEY_PREFIX)) {
+                    && !key.startsWith(RetentionPauseRecords.KEY_PREFIX)
+                    && !key.startsWith("owner/")
+                    && !ProbeObjects.isProbeKey(key)) {
                 return delegate;
             }
             applyFault();

@@ -12,6 +12,7 @@ import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.controller.ClusterAgent;
@@ -66,10 +67,10 @@ class StoreMonitorTest {
     }
 
     @Test
-    void idleNodeVerifiesHealthyStoreWithoutChangingIt() {
+    void idleNodeVerifiesHealthyStoreWithOneProbeObject() {
         runScenario((monitor, scheduler) ->
                 assertThat(runTicks(monitor, scheduler, true)).containsExactly(StoreHealth.VERIFIED));
-        assertThat(healthyBucket.getObjects()).containsOnlyKeys(ClusterRecord.KEY);
+        assertThat(healthyBucket.getObjects()).containsOnlyKeys(ClusterRecord.KEY, ProbeObjects.HEALTH_KEY);
     }
 
     @ParameterizedTest

@@ -8,7 +8,6 @@ import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
-import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.objectstore.BucketLayout;
 import java.util.List;
@@ -46,16 +45,9 @@ public record EpochPlacement(int bucketRecordNumber, int recordBucket, int journ
         List<Integer> activeLogBuckets = bucketRecord.listActive(BucketRecord.Role.LOG);
         return new EpochPlacement(
                 bucketRecord.number(),
-                locateRecord(store, epoch),
+                store.locateEpochRecord(epoch),
                 chunkBucket,
                 activeLogBuckets.isEmpty() ? List.of(chunkBucket) : activeLogBuckets);
-    }
-
-    /** Returns the {@link #recordBucket} that every claimant of {@code epoch} uses. */
-    public static int locateRecord(ContainerStore store, long epoch) {
-        return store.buckets().getFormatBucketCount() == 1
-                ? ChunkKey.HASHED
-                : store.buckets().locate(new EpochKey(store.containerId(), epoch).format());
     }
 
     /**

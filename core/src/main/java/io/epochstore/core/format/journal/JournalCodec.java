@@ -31,6 +31,10 @@ final class JournalCodec {
     private static final int ADVANCE_LOG = 5;
     private static final int REMOVE_GARBAGE = 6;
     private static final int CONFIRM_CLAIM = 7;
+    private static final int COMMIT_LOG = 8;
+
+    /** The tag of a snapshot's field with {@link JournalState#committedLogOffset}. */
+    private static final int COMMITTED_LOG_OFFSET_TAG = 5;
 
     private JournalCodec() {}
 
@@ -40,6 +44,10 @@ final class JournalCodec {
         if (isSnapshotSlot(key)) {
             writeSnapshot(state, body);
             writePlacementField(state, body);
+            if (state.committedLogOffset() > 0) {
+                TaggedFields.writeField(
+                        body, COMMITTED_LOG_OFFSET_TAG, field -> field.writeVarLong(state.committedLogOffset()));
+            }
         } else {
             body.writeLong(delta.timeMillis()).writeList(delta.edits(), JournalCodec::writeEdit);
         }
@@ -51,12 +59,18 @@ final class JournalCodec {
     }
 
     private static Slot.Written<JournalRecord> readRecord(BinaryReader body, JournalKey key) {
-        JournalRecord decoded = isSnapshotSlot(key)
-                ? new Snapshot(readSnapshot(body, key)
-                        .applyPlacementField(TaggedFields.readFrom(body, JournalState.PLACEMENT_TAG)))
-                : readDelta(body, key.containerId());
+        JournalRecord decoded =
+                isSnapshotSlot(key) ? readSnapshotRecord(body, key) : readDelta(body, key.containerId());
         // The journal is written serially, so a record proves that all earlier slots are committed.
         return new Slot.Written<>(decoded, key.offset());
+    }
+
+    private static Snapshot readSnapshotRecord(BinaryReader body, JournalKey key) {
+        JournalState state = readSnapshot(body, key);
+        TaggedFields fields = TaggedFields.readFrom(body, JournalState.PLACEMENT_TAG, COMMITTED_LOG_OFFSET_TAG);
+        return new Snapshot(state.applyPlacementField(fields)
+                .withCommittedLogOffset(fields.readField(COMMITTED_LOG_OFFSET_TAG, BinaryReader::readVarLong)
+                        .orElse(0L)));
     }
 
     static void writeSnapshot(JournalState state, BinaryWriter body) {
@@ -120,7 +134,8 @@ final class JournalCodec {
                     state.logStart(),
                     state.intents(),
                     state.garbage(),
-                    placement);
+                    placement,
+                    state.committedLogOffset());
         } catch (IllegalArgumentException exception) {
             throw field.newCorruption("invalid placement: " + exception.getMessage());
         }
@@ -155,6 +170,8 @@ final class JournalCodec {
                         .writeVarLong(advance.epoch())
                         .writeVarLong(advance.offset())
                         .writeVarLong(advance.sizeBytes());
+            case JournalEdit.CommitLog(long offset) ->
+                writer.writeByte(COMMIT_LOG).writeVarLong(offset);
             case RemoveGarbage(ChunkKey firstKey, long count) -> {
                 firstKey.writeTo(writer.writeByte(REMOVE_GARBAGE));
                 writer.writeVarLong(count);
@@ -184,6 +201,7 @@ final class JournalCodec {
             case ADVANCE_LOG -> new AdvanceLog(body.readVarLong(), body.readVarLong(), body.readVarLong());
             case REMOVE_GARBAGE -> new RemoveGarbage(ChunkKey.readFrom(body, containerId), body.readVarLong());
             case CONFIRM_CLAIM -> new JournalEdit.ConfirmClaim(body.readUuid(), EpochPlacement.readFrom(body));
+            case COMMIT_LOG -> new JournalEdit.CommitLog(body.readVarLong());
             default -> throw body.newUnknownTag("journal edit", tag);
         };
     }

@@ -38,6 +38,9 @@ public sealed interface JournalEdit {
      */
     record AdvanceLog(long epoch, long offset, long sizeBytes) implements JournalEdit {}
 
+    /** States that a majority of the log buckets have stored each slot of this epoch below {@code offset}. */
+    record CommitLog(long offset) implements JournalEdit {}
+
     /** Drops the marks of {@code count} consecutive keys whose deletion the store confirmed, or that an earlier edit of the same record marked although a damaged extent keeps them. Ignores unmarked keys. */
     record RemoveGarbage(ChunkKey firstKey, long count) implements JournalEdit {
         public RemoveGarbage {

@@ -26,6 +26,13 @@ public sealed interface JournalRecord {
         }
     }
 
+    /** Returns the claim that {@code firstSlot} confirms, if any. Blocks for one GET. */
+    static Optional<JournalEdit.ConfirmClaim> readClaim(ContainerStore store, JournalKey firstSlot) {
+        return readSlot(store, firstSlot) instanceof Slot.Written<JournalRecord>(Delta delta, long _)
+                ? delta.findClaim()
+                : Optional.empty();
+    }
+
     /** Reads and verifies one slot with one GET. Blocks. */
     static Slot<JournalRecord> readSlot(ContainerStore store, JournalKey key) {
         return store.objects()

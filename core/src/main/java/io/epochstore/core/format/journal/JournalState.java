@@ -21,6 +21,7 @@ import java.util.List;
  * @param logStart the first live log slot of {@code epoch}
  * @param intents chunks whose PUT may have started and that are neither published nor marked
  * @param garbage marked chunks that await deletion, oldest first; the tables mark published pack and segment chunks
+ * @param committedLogOffset the highest offset of a {@link JournalEdit.CommitLog} in {@code epoch}, or 0
  */
 public record JournalState(
         int containerId,
@@ -31,7 +32,8 @@ public record JournalState(
         long logStart,
         List<ChunkKey> intents,
         List<GarbageRange> garbage,
-        EpochPlacement placement) {
+        EpochPlacement placement,
+        long committedLogOffset) {
     /** The tag of a snapshot's field with the buckets. An epoch record has it among its own fields. */
     public static final int PLACEMENT_TAG = 3;
 
@@ -61,7 +63,7 @@ public record JournalState(
             long logStart,
             List<ChunkKey> intents,
             List<GarbageRange> garbage) {
-        this(containerId, epoch, offset, tables, inheritedLog, logStart, intents, garbage, EpochPlacement.HASHED);
+        this(containerId, epoch, offset, tables, inheritedLog, logStart, intents, garbage, EpochPlacement.HASHED, 0);
     }
 
     /** Returns the first version of a container's first epoch. */
@@ -71,7 +73,21 @@ public record JournalState(
 
     public JournalState withPlacement(EpochPlacement newPlacement) {
         return new JournalState(
-                containerId, epoch, offset, tables, inheritedLog, logStart, intents, garbage, newPlacement);
+                containerId,
+                epoch,
+                offset,
+                tables,
+                inheritedLog,
+                logStart,
+                intents,
+                garbage,
+                newPlacement,
+                committedLogOffset);
+    }
+
+    JournalState withCommittedLogOffset(long newOffset) {
+        return new JournalState(
+                containerId, epoch, offset, tables, inheritedLog, logStart, intents, garbage, placement, newOffset);
     }
 
     /** Returns the key of this epoch's journal slot {@code slotOffset}. */

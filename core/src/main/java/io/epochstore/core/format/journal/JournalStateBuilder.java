@@ -36,6 +36,7 @@ final class JournalStateBuilder {
     private final List<LogRange> inheritedLog;
     private List<GarbageRange> garbage;
     private long logStart;
+    private long committedLogOffset;
 
     JournalStateBuilder(JournalState base, long timeMillis) {
         this.base = base;
@@ -45,6 +46,7 @@ final class JournalStateBuilder {
         inheritedLog = new ArrayList<>(base.inheritedLog());
         garbage = new ArrayList<>(base.garbage());
         logStart = base.logStart();
+        committedLogOffset = base.committedLogOffset();
     }
 
     void applyEdit(JournalEdit edit) {
@@ -61,6 +63,7 @@ final class JournalStateBuilder {
             }
             case ReplaceTables replacement -> replaceTables(replacement);
             case AdvanceLog advance -> advanceLog(advance);
+            case JournalEdit.CommitLog(long offset) -> committedLogOffset = Math.max(committedLogOffset, offset);
             case RemoveGarbage(ChunkKey firstKey, long count) ->
                 garbage = garbage.stream()
                         .flatMap(range -> range.subtract(firstKey, count).stream())
@@ -78,7 +81,8 @@ final class JournalStateBuilder {
                 logStart,
                 List.copyOf(intents),
                 garbage,
-                base.placement());
+                base.placement(),
+                committedLogOffset);
     }
 
     JournalState buildNextEpoch(EpochEnd end, EpochPlacement nextPlacement) {
@@ -97,7 +101,8 @@ final class JournalStateBuilder {
                 0,
                 List.of(),
                 garbage,
-                nextPlacement);
+                nextPlacement,
+                /* committedLogOffset= */ 0);
     }
 
     /** Adds one range for each run of slots that have the same buckets. */

@@ -8,6 +8,7 @@ import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -74,9 +75,25 @@ public record ContainerStore(
         return objects.estimateTimeMillis().orElseGet(nodeClock::currentTimeMillis);
     }
 
-    /** Returns whether the epoch after {@code epoch} has been claimed. Blocks for one GET. */
+    /** Returns the bucket of the record of {@code epoch}, as a key names it. It also holds that epoch's journal slot 1. */
+    public int locateEpochRecord(long epoch) {
+        return buckets.getFormatBucketCount() == 1
+                ? ChunkKey.HASHED
+                : buckets.locate(new EpochKey(containerId, epoch).format());
+    }
+
+    /**
+     * Returns the keys to read, in any order, of which none exists unless the epoch after {@code epoch} has been claimed. The
+     * record occurs twice, since one 404 may be wrong. Journal slot 1 shows a successor that serves although its record is lost.
+     */
+    public List<ChunkKey> listSuccessorProbes(long epoch) {
+        var nextRecord = new EpochKey(containerId, epoch + 1);
+        return List.of(nextRecord, new JournalKey(containerId, epoch + 1, 1, locateEpochRecord(epoch + 1)), nextRecord);
+    }
+
+    /** Returns whether the epoch after {@code epoch} has been claimed. Blocks for up to three GETs. */
     public boolean isSuperseded(long epoch) {
-        return objects.exists(new EpochKey(containerId, epoch + 1).format());
+        return listSuccessorProbes(epoch).stream().anyMatch(key -> objects.exists(key.format()));
     }
 
     /**
@@ -142,7 +159,7 @@ public record ContainerStore(
         }
     }
 
-    /** Blocks for one GET, and throws {@link FencedException} if the epoch after {@code epoch} exists. */
+    /** Blocks for up to three GETs, and throws {@link FencedException} if the epoch after {@code epoch} exists. */
     public void throwIfSuperseded(long epoch) {
         if (isSuperseded(epoch)) {
             throw new FencedException(new EpochKey(containerId, epoch + 1), "a later epoch exists");

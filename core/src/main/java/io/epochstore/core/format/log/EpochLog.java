@@ -15,8 +15,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Up to {@link Format#LOG_WINDOW} slots are in flight. A chunk is committed only when it and every earlier chunk are
  * stored, since a successor recovers nothing above the first slot that it seals. It is stored when a majority of the
  * log's buckets hold it. {@link LogQuorum} reads and seals slots, and the journal's log start trims them.
+ *
+ * <p>A bucket may lose a copy or a seal unnoticed, so two majorities need not share a bucket that still has either. A stored
+ * chunk with fewer than three copies therefore also waits for {@link Source#confirmSlots}.
  */
 public final class EpochLog implements AutoCloseable {
     /** Supplies chunks and receives their outcomes, on the log's executor. Any method may call the log. */
@@ -38,6 +43,12 @@ public final class EpochLog implements AutoCloseable {
          */
         @Nullable
         LogChunk takeChunk(LogKey slot, long committedOffset);
+
+        /**
+         * Confirms that no contender had sealed the journal before this call, and that none will end the log below {@code
+         * endOffset}. All slots below it are stored. The result fails with {@link FencedException} if the journal is sealed.
+         */
+        CompletableFuture<Void> confirmSlots(long endOffset);
 
         /** Returns the next committed chunk to the source, which must close it. */
         void onCommitted(LogChunk chunk);
@@ -53,11 +64,18 @@ public final class EpochLog implements AutoCloseable {
     /** The PUT of a committed chunk's last copy is abandoned after one to two of these. */
     private static final Duration ABANDON_INTERVAL = Duration.ofMillis(250);
 
+    /** A chunk with this many copies needs no confirmation. */
+    private static final int FULL_COPY_COUNT = 3;
+
+    /** How long a stored chunk waits for its last copy in a healthy bucket, before it asks for a confirmation too. */
+    private static final Duration LAST_COPY_TIMEOUT = Duration.ofMillis(50);
+
     private static final class PendingChunk {
         final LogChunk chunk;
         final CancellableStore requests;
+        final Set<Integer> refusingBuckets = new HashSet<>();
         int storedCount;
-        int failedCount;
+        boolean needsConfirmation;
 
         PendingChunk(LogChunk chunk, CancellableStore requests) {
             this.chunk = chunk;
@@ -86,6 +104,10 @@ public final class EpochLog implements AutoCloseable {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private long committedOffset;
     private long nextOffset;
+
+    // The highest end offsets for which a confirmation was requested, and received.
+    private long confirmingOffset;
+    private long confirmedOffset;
 
     private boolean appendRequested;
     private boolean pulling;
@@ -188,29 +210,43 @@ public final class EpochLog implements AutoCloseable {
         window.addLast(pending);
         nextOffset++;
         permits.values().removeIf(CompletableFuture::isDone);
+        buckets.forEach(bucket -> writeCopy(pending, chunk.header().key().inBucket(bucket)));
+    }
+
+    private void writeCopy(PendingChunk pending, LogKey copy) {
         ContainerStore target = buckets.size() == 1 ? store : pending.requests.toContainerStore();
-        for (int bucket : buckets) {
-            LogKey copy = chunk.header().key().inBucket(bucket);
-            ByteBuf content = chunk.bytes().retainedDuplicate();
-            Futures.addCallback(
-                    SlotWriter.writeSlotAsync(target, copy, content, scheduler)
-                            .whenComplete((_, _) -> content.release()),
-                    _ -> executor.execute(() -> onCopyStored(pending, copy)),
-                    cause -> executor.execute(() -> onCopyFailed(pending, cause)));
-        }
+        ByteBuf content = pending.chunk.bytes().retainedDuplicate();
+        Futures.addCallback(
+                SlotWriter.writeSlotAsync(target, copy, content, scheduler).whenComplete((_, _) -> content.release()),
+                _ -> executor.execute(() -> onCopyStored(pending, copy)),
+                cause -> executor.execute(() -> onCopyFailed(pending, copy, cause)));
     }
 
     private void onCopyStored(PendingChunk pending, LogKey copy) {
         if (++pending.storedCount == 1) {
             confirmingBuckets[(int) (copy.offset() % confirmingBuckets.length)] = copy.bucket();
         }
+        pending.refusingBuckets.remove(copy.bucket());
+        if (pending.storedCount == majority) {
+            if (buckets.size() == FULL_COPY_COUNT && buckets.stream().allMatch(store.buckets()::isHealthy)) {
+                executor.schedule(LAST_COPY_TIMEOUT, () -> {
+                    pending.needsConfirmation = true;
+                    commitStoredChunks();
+                });
+            } else {
+                pending.needsConfirmation = true;
+            }
+        }
         commitStoredChunks();
     }
 
     /** One seal is enough to stop: the slot could otherwise wait for a bucket that is down. */
-    private void onCopyFailed(PendingChunk pending, Throwable cause) {
-        pending.failedCount++;
-        if (!isStored(pending) && (cause instanceof FencedException || pending.failedCount >= majority)) {
+    private void onCopyFailed(PendingChunk pending, LogKey copy, Throwable cause) {
+        pending.refusingBuckets.add(copy.bucket());
+        if (closed || isStored(pending)) {
+            return;
+        }
+        if (cause instanceof FencedException || pending.refusingBuckets.size() >= majority) {
             failLog(cause);
         }
     }
@@ -220,10 +256,11 @@ public final class EpochLog implements AutoCloseable {
     }
 
     private void commitStoredChunks() {
-        while (!window.isEmpty() && isStored(window.getFirst())) {
+        while (!window.isEmpty()
+                && (window.getFirst().storedCount == FULL_COPY_COUNT || committedOffset < confirmedOffset)) {
             PendingChunk pending = window.removeFirst();
             committedOffset++;
-            if (pending.storedCount + pending.failedCount < buckets.size()) {
+            if (pending.storedCount < buckets.size()) {
                 incomplete.addLast(pending);
                 if (incomplete.size() == 1) {
                     scheduleAbandonment();
@@ -231,7 +268,33 @@ public final class EpochLog implements AutoCloseable {
             }
             source.onCommitted(pending.chunk);
         }
+        requestConfirmationIfDue();
         pullChunks();
+    }
+
+    private void requestConfirmationIfDue() {
+        long storedOffset = committedOffset;
+        boolean due = false;
+        for (PendingChunk pending : window) {
+            if (!isStored(pending)) {
+                break;
+            }
+            due |= pending.needsConfirmation
+                    && pending.storedCount < FULL_COPY_COUNT
+                    && storedOffset >= confirmingOffset;
+            storedOffset++;
+        }
+        if (due) {
+            long endOffset = storedOffset;
+            confirmingOffset = endOffset;
+            Futures.addCallback(
+                    source.confirmSlots(endOffset),
+                    _ -> executor.execute(() -> {
+                        confirmedOffset = Math.max(confirmedOffset, endOffset);
+                        commitStoredChunks();
+                    }),
+                    cause -> executor.execute(() -> failLog(cause)));
+        }
     }
 
     private void scheduleAbandonment() {

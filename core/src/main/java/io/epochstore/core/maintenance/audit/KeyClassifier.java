@@ -2,6 +2,8 @@ package io.epochstore.core.maintenance.audit;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
+import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -11,8 +13,10 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.recovery.EpochRecord;
 import java.util.Optional;
@@ -32,6 +36,10 @@ public final class KeyClassifier {
     private final JournalState journal;
     private final MetadataView rows;
     private final Cache<Long, Predicate<SystemChunkKey>> sealsByEpoch = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_CACHED_EPOCHS)
+            .build();
+    private final Cache<Long, Boolean> doubtfulEndsByEpoch = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(MAX_CACHED_EPOCHS)
             .build();
@@ -60,7 +68,40 @@ public final class KeyClassifier {
         if (journal.isMarked(key)) {
             return KeyStatus.MARKED;
         }
-        return rows.isQuarantined(key) ? KeyStatus.QUARANTINED : KeyStatus.UNREFERENCED;
+        if (rows.isQuarantined(key)) {
+            return KeyStatus.QUARANTINED;
+        }
+        return key instanceof LogKey copy && mayBeSealOfLostRecord(copy) ? KeyStatus.PERMANENT : KeyStatus.UNREFERENCED;
+    }
+
+    /**
+     * Contenders can end a log of three copies at different slots. A record that its journal slot 1 does not confirm may replace
+     * a lost one, and then omits the seals that fence the owner.
+     */
+    private boolean mayBeSealOfLostRecord(LogKey copy) {
+        if (copy.epoch() >= journal.epoch()) {
+            return false;
+        }
+        Boolean doubtful = doubtfulEndsByEpoch.getIfPresent(copy.epoch());
+        try {
+            if (doubtful == null) {
+                doubtful = isLogEndDoubtful(copy.epoch());
+                doubtfulEndsByEpoch.put(copy.epoch(), doubtful);
+            }
+            return doubtful && !(new LogReader(store).readSlot(copy) instanceof Slot.Written);
+        } catch (CorruptObjectException _) {
+            return true;
+        }
+    }
+
+    private boolean isLogEndDoubtful(long fencedEpoch) {
+        return readSuccessorRecord(store, fencedEpoch)
+                .filter(successor -> Iterables.size(Iterables.filter(successor.getPermanentSeals(), LogKey.class)) > 1)
+                .filter(successor -> JournalRecord.readClaim(
+                                store, successor.snapshot().getJournalKey(JournalState.FIRST_SLOT))
+                        .filter(claim -> claim.attemptId().equals(successor.attemptId()))
+                        .isEmpty())
+                .isPresent();
     }
 
     /** Returns {@link KeyStatus#UNREFERENCED} also for a marked or quarantined {@code key}. Blocks. */

@@ -3,6 +3,7 @@ package io.epochstore.core.state.epoch;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.format.journal.JournalWriter;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.FencedException;
@@ -72,7 +73,12 @@ public record EpochContext(
         Futures.addCallback(future, result -> executor.execute(() -> onResult.accept(result)), failureHandler);
     }
 
-    /** Blocks until a GET gets an answer, and throws {@link FencedException} if the next epoch exists. */
+    /** Blocks until a GET of {@code key} gets an answer, and returns whether the key exists. */
+    public boolean probeKey(ChunkKey key) {
+        return retryUntilReadable(() -> store.objects().exists(key.format()), _ -> {});
+    }
+
+    /** Blocks until its GETs get answers, and throws {@link FencedException} if the next epoch exists. */
     public void throwIfSuperseded() {
         retryUntilReadable(
                 () -> {

@@ -1,12 +1,16 @@
 package io.epochstore.core.state.epoch;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.runtime.Parallel;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Probes for the next epoch's record on behalf of any number of requests. Thread-safe.
+ * Probes for the next epoch on behalf of any number of requests. Thread-safe.
  *
  * <p>A request never joins a probe that has started, because the store may have answered it before the request arrived.
  */
@@ -26,7 +30,7 @@ final class OwnershipProber {
         this.context = context;
     }
 
-    /** Returns a future that completes when a later probe has found no record. If it finds one, the epoch stops instead. */
+    /** Returns a future that completes when a later probe has found no later epoch. If it finds one, the epoch stops instead. */
     CompletableFuture<Void> requestProbe() {
         var probe = new CompletableFuture<Void>();
         synchronized (this) {
@@ -44,14 +48,17 @@ final class OwnershipProber {
         return probe;
     }
 
-    /** Absence cannot be verified, so two GETs must agree. One wrong 404 then permits no stale read. */
     private void runProbes() {
         for (var probe = takeNext(); probe != null; probe = takeNext()) {
-            CompletableFuture<Void> second =
-                    context.getScheduler().forkAction("probe-ownership", context::throwIfSuperseded);
-            context.throwIfSuperseded();
-            context.getScheduler().await(second);
+            List<ChunkKey> keys = context.store().listSuccessorProbes(context.epoch());
+            Parallel.forEach(context.getScheduler(), "probe-ownership", keys.size(), keys, this::throwIfPresent);
             probe.complete(null);
+        }
+    }
+
+    private void throwIfPresent(ChunkKey key) {
+        if (context.probeKey(key)) {
+            throw new FencedException(key, "a later epoch exists");
         }
     }
 

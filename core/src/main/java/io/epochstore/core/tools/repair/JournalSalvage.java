@@ -315,7 +315,8 @@ final class JournalSalvage {
     private void replayEdit(JournalEdit edit, long timeMillis) {
         switch (edit) {
             case JournalEdit.ConfirmClaim _ -> {}
-            case JournalEdit.AddIntent _, JournalEdit.PublishIntent _ -> tryApplyEdit(edit, timeMillis);
+            case JournalEdit.AddIntent _, JournalEdit.PublishIntent _, JournalEdit.CommitLog _ ->
+                tryApplyEdit(edit, timeMillis);
             case JournalEdit.AbandonIntent(ChunkKey key) -> {
                 removedRanges.add(new GarbageRange(key, 1, 0, timeMillis));
                 tryApplyEdit(edit, timeMillis);

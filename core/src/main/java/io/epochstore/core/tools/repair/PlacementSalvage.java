@@ -11,7 +11,6 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.recovery.EpochRecord;
 import java.util.List;
 import java.util.NavigableSet;
@@ -31,20 +30,13 @@ final class PlacementSalvage {
         if (store.buckets().getRecord().getBucketCount() == 1) {
             return EpochPlacement.HASHED;
         }
-        var firstSlot = new JournalKey(
-                store.containerId(), epoch, JournalState.FIRST_SLOT, EpochPlacement.locateRecord(store, epoch));
-        return readIfIntact(store, () -> readClaim(store, firstSlot))
+        var firstSlot =
+                new JournalKey(store.containerId(), epoch, JournalState.FIRST_SLOT, store.locateEpochRecord(epoch));
+        return readIfIntact(store, () -> JournalRecord.readClaim(store, firstSlot))
                 .map(JournalEdit.ConfirmClaim::placement)
                 .or(() -> readIfIntact(store, () -> EpochRecord.read(store, epoch))
                         .map(found -> found.snapshot().placement()))
                 .orElseGet(() -> inferFromListing(context, firstSlot));
-    }
-
-    private static Optional<JournalEdit.ConfirmClaim> readClaim(ContainerStore store, JournalKey firstSlot) {
-        return JournalRecord.readSlot(store, firstSlot)
-                        instanceof Slot.Written<JournalRecord>(JournalRecord.Delta delta, long _)
-                ? delta.findClaim()
-                : Optional.empty();
     }
 
     /** Damage that matters is recorded by the step that needs the object. */

@@ -118,7 +118,8 @@ final class Rebuild {
                 0,
                 List.of(),
                 journal.getState().garbage(),
-                journal.getState().placement().chooseNext(context.getStore(), fencedEpoch + 1));
+                journal.getState().placement().chooseNext(context.getStore(), fencedEpoch + 1),
+                /* committedLogOffset= */ 0);
         return new Result(
                 journal.getEndOffset(),
                 log.getEndOffset(),

@@ -120,12 +120,22 @@ public final class VersionSet {
         }
     }
 
+    /** Commits a {@link JournalEdit.CommitLog}. The limit on records does not apply, since a handoff waits for the log. */
+    public CompletableFuture<Void> commitLog(long endOffset) {
+        return submitEdits(List.of(new JournalEdit.CommitLog(endOffset)));
+    }
+
     private void commitRecord(List<? extends JournalEdit> edits) {
         // At the limit, the handoff to the next epoch has begun. It ends this wait by cancelling the task.
-        CompletableFuture<JournalState> durable = journal.getState().offset() > LAST_SUBMISSION_OFFSET
-                ? new CompletableFuture<>()
-                : journal.submit(edits);
-        context.getScheduler().await(durable.thenAcceptAsync(this::install, context.executor()));
+        context.getScheduler()
+                .await(
+                        journal.getState().offset() > LAST_SUBMISSION_OFFSET
+                                ? new CompletableFuture<Void>()
+                                : submitEdits(edits));
+    }
+
+    private CompletableFuture<Void> submitEdits(List<? extends JournalEdit> edits) {
+        return journal.submit(edits).thenAcceptAsync(this::install, context.executor());
     }
 
     private void install(JournalState newState) {

@@ -247,6 +247,11 @@ public final class GroupCommit implements EpochLog.Source {
     }
 
     @Override
+    public CompletableFuture<Void> confirmSlots(long endOffset) {
+        return listener.confirmSlots(endOffset);
+    }
+
+    @Override
     public void onCommitted(LogChunk content) {
         Group group = inFlight.removeFirst();
         long latencyNanos = context.environment().clock().nanoTime() - group.writeNanos;

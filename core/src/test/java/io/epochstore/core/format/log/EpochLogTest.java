@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class EpochLogTest {
@@ -41,6 +42,11 @@ class EpochLogTest {
                         @Override
                         public LogChunk takeChunk(LogKey slot, long committedOffset) {
                             return new LogBatch().assembleChunk(store.clusterId(), slot, committedOffset, 0, allocator);
+                        }
+
+                        @Override
+                        public CompletableFuture<Void> confirmSlots(long endOffset) {
+                            return CompletableFuture.completedFuture(null);
                         }
 
                         @Override

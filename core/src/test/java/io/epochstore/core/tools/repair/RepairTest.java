@@ -224,8 +224,14 @@ class RepairTest {
             cluster.await(successor.container().collectNow());
             successor.process().kill();
             fixture.damageObject(sealKey, InjectedDamage.Kind.DELETE);
+            // The owner would otherwise stop at the journal's seal.
+            cluster.store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.READ
+                            && request.key().contains("/E1/journal/")
+                    ? new StoreFault.ReportAbsent()
+                    : new StoreFault.None());
             fixture.appendText("###");
             fixture.appendText("###");
+            cluster.store.setFaultInjector(_ -> new StoreFault.None());
 
             RepairReport report = fixture.repairOnce();
 
