@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import static io.epochstore.core.container.TestCluster.REJECTION;
 import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -144,6 +145,25 @@ class LogLossTest {
             KnownBug.expectFailure(
                     "bug-two-owners-after-two-losses",
                     () -> assertThat(isServing).isFalse());
+        });
+    }
+
+    @Test
+    void refusedCopyIsRetriedWhileAnotherBucketIsDown() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            var refused = new AtomicBoolean();
+            cluster.store.setFaultInjector(request -> {
+                if (request.key().endsWith("/log/O2.b2") && !refused.getAndSet(true)) {
+                    return REJECTION;
+                }
+                return request.key().endsWith(".b3") ? TRANSIENT_FAILURE : new StoreFault.None();
+            });
+
+            assertThat(cluster.append(owner, writer.newAppend(1, "x"))).isZero();
+            assertThat(refused).isTrue();
         });
     }
 

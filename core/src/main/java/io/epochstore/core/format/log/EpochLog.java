@@ -70,6 +70,8 @@ public final class EpochLog implements AutoCloseable {
     /** How long a stored chunk waits for its last copy in a healthy bucket, before it asks for a confirmation too. */
     private static final Duration LAST_COPY_TIMEOUT = Duration.ofMillis(50);
 
+    private static final Duration REFUSED_COPY_RETRY_DELAY = Duration.ofMillis(200);
+
     private static final class PendingChunk {
         final LogChunk chunk;
         final CancellableStore requests;
@@ -240,7 +242,7 @@ public final class EpochLog implements AutoCloseable {
         commitStoredChunks();
     }
 
-    /** One seal is enough to stop: the slot could otherwise wait for a bucket that is down. */
+    /** One seal is enough to stop, and one refusal is retried: the slot could otherwise wait for a bucket that is down. */
     private void onCopyFailed(PendingChunk pending, LogKey copy, Throwable cause) {
         pending.refusingBuckets.add(copy.bucket());
         if (closed || isStored(pending)) {
@@ -248,6 +250,12 @@ public final class EpochLog implements AutoCloseable {
         }
         if (cause instanceof FencedException || pending.refusingBuckets.size() >= majority) {
             failLog(cause);
+        } else {
+            executor.schedule(REFUSED_COPY_RETRY_DELAY, () -> {
+                if (!closed && !isStored(pending)) {
+                    writeCopy(pending, copy);
+                }
+            });
         }
     }
 
