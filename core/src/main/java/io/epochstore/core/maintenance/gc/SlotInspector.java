@@ -6,7 +6,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -124,7 +123,7 @@ final class SlotInspector {
 
     private Optional<List<SystemChunkKey>> readEnds(ContainerStore store, long epoch) {
         List<SystemChunkKey> ends = endsByEpoch.getIfPresent(epoch);
-        if (ends == null && store.buckets().isReachable(EpochPlacement.locateRecord(store, epoch + 1))) {
+        if (ends == null && store.buckets().isReachable(store.locateEpochRecord(epoch + 1))) {
             // Without an intact record the end is unknown, so no slot can prove a loss.
             ends = SupersededEpoch.read(store, epoch)
                     .map(SupersededEpoch::listSealedEnds)
