@@ -7,6 +7,7 @@ import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
@@ -95,7 +96,7 @@ public final class KeyClassifier {
     }
 
     private boolean isLogEndDoubtful(long fencedEpoch) {
-        return readSuccessorRecord(store, fencedEpoch)
+        return EpochRecord.readIfIntact(store, fencedEpoch + 1)
                 .filter(successor -> Iterables.size(Iterables.filter(successor.getPermanentSeals(), LogKey.class)) > 1)
                 .filter(successor -> JournalRecord.readClaim(
                                 store, successor.snapshot().getJournalKey(JournalState.FIRST_SLOT))

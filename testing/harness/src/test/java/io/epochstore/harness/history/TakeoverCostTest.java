@@ -62,7 +62,7 @@ class TakeoverCostTest {
     void costIsBoundedWithOneHundredThousandSegments() {
         Costs costs = measureTakeovers(100_000, 100_000, 0);
 
-        assertAtMost(costs.failover(), 8, 200);
+        assertAtMost(costs.failover(), 9, 200);
         assertAtMost(costs.handoff(), 10, 120);
     }
 
