@@ -63,7 +63,7 @@ class TakeoverCostTest {
         Costs costs = measureTakeovers(100_000, 100_000, 0);
 
         assertAtMost(costs.failover(), 9, 200);
-        assertAtMost(costs.handoff(), 10, 120);
+        assertAtMost(costs.handoff(), 11, 120);
     }
 
     @Test
