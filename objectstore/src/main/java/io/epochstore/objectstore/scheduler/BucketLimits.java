@@ -32,6 +32,12 @@ final class BucketLimits {
     /** Each class may have about this much in flight, and at least one request, whatever the {@link TransferLimit}. */
     private static final long MIN_CLASS_BYTES = 256 << 10;
 
+    /**
+     * No memory budget covers the content of a cancelled log PUT that is still in flight. From this total on, further log PUTs
+     * wait in the queue, where a cancellation frees them.
+     */
+    private static final long MAX_ABANDONED_BYTES = 32 << 20;
+
     private final IntSupplier maxConnections;
     private final Multiset<RequestClass> inFlight = EnumMultiset.create(RequestClass.class);
     private final TransferLimit transfers;
@@ -43,6 +49,7 @@ final class BucketLimits {
     private final RateLimit totalRate;
 
     private long readOverloadNanos;
+    private long abandonedBytes;
     private int maxDeleteKeys = ObjectStore.MAX_DELETE_KEYS;
 
     BucketLimits(IntSupplier maxConnections, long nowNanos) {
@@ -90,6 +97,7 @@ final class BucketLimits {
         int heldCount = inFlight.count(requestClass);
         return heldCount < requestClass.connectionMultiple * getFreeConnectionCount()
                 && hasConnectionFor(request.session, requestClass)
+                && (abandonedBytes < MAX_ABANDONED_BYTES || !request.isLogPut())
                 && (!requestClass.isDeferrable()
                         || heldCount * request.sizeBytes < MIN_CLASS_BYTES
                         || transfers.hasCapacity(request.sizeBytes));
@@ -111,6 +119,10 @@ final class BucketLimits {
         if (request.isWrite()) {
             writeRate.takeTokens(request.getCost());
         }
+    }
+
+    void addAbandonedBytes(long deltaBytes) {
+        abandonedBytes += deltaBytes;
     }
 
     void addAttempt(Attempt<?> attempt) {

@@ -48,6 +48,9 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
     int failureCount;
     int transientFailureCount;
 
+    /** The bytes of a cancelled log PUT that its attempts in flight still retain, or 0. */
+    long abandonedBytes;
+
     private Request(StoreSession session, RequestTag tag, long sizeBytes) {
         this.session = session;
         this.tag = tag;
@@ -57,7 +60,7 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
     /** Ends the retries and hedges. Attempts in flight may still take effect. */
     @Override
     public final boolean cancel(boolean mayInterruptIfRunning) {
-        session.scheduler.finishRequest(this);
+        session.scheduler.abandonRequest(this);
         return super.cancel(mayInterruptIfRunning);
     }
 

@@ -272,8 +272,18 @@ public final class StoreScheduler {
         Request<?> request = attempt.request();
         limits.removeAttempt(attempt, failure, nowNanos);
         if (--request.inFlightCount == 0 && request.state == State.FINISHED) {
+            limits.addAbandonedBytes(-request.abandonedBytes);
             request.releaseContent();
         }
+    }
+
+    /** Finishes {@code request}, which its caller has cancelled. Idempotent. */
+    synchronized void abandonRequest(Request<?> request) {
+        if (request.state != State.FINISHED && request.inFlightCount > 0 && request.isLogPut()) {
+            request.abandonedBytes = request.sizeBytes;
+            limits.addAbandonedBytes(request.sizeBytes);
+        }
+        finishRequest(request);
     }
 
     /** Starts no further attempt of {@code request}. Idempotent. */

@@ -20,6 +20,7 @@ import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
 import io.epochstore.simulator.TrackingAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -211,6 +212,30 @@ class StoreSchedulerTest {
             assertThat(sentKeys).hasSize(sentCount).hasSizeBetween(40, 100);
             assertThat(closedCreate).isCancelled();
             assertThat(closed.readAsync("key", ByteRange.all(), node.tasks)).isCancelled();
+        });
+    }
+
+    @Test
+    void cancelledLogPutsToASlowBucketRetainBoundedMemory() {
+        runNode(node -> {
+            var release = new CompletableFuture<Void>();
+            fault = new StoreFault.Hold(release);
+            StoreSession session = node.openSession();
+            var payload = new byte[16 << 20];
+            List<ByteBuf> chunks = new ArrayList<>();
+            for (int index = 0; index < 6; index++) {
+                ByteBuf chunk = Unpooled.wrappedBuffer(payload);
+                chunks.add(chunk);
+                CompletableFuture<?> create = session.createAsync("log" + index, chunk, node.tasks);
+                chunk.release();
+                node.tasks.sleep(Duration.ofMillis(100));
+                create.cancel(false);
+            }
+            CompletableFuture<?> later = session.createAsync("later", Unpooled.wrappedBuffer(new byte[1]), node.tasks);
+
+            assertThat(chunks).filteredOn(chunk -> chunk.refCnt() > 0).hasSize(2);
+            release.complete(null);
+            node.tasks.await(later);
         });
     }
 
