@@ -221,7 +221,8 @@ final class StateMachine {
                     ErrorCode.DATA_CORRUPTED, appends, index, reason, acknowledgedSequence - storedSequence);
             if (!lossLogged) {
                 lossLogged = true;
-                LOG.error("Container {}: {}", containerId, rejection.getMessage());
+                // A successor may have acknowledged the sequence.
+                log.runAfterOwnershipProbe(() -> LOG.error("Container {}: {}", containerId, rejection.getMessage()));
             }
             throw rejection;
         }

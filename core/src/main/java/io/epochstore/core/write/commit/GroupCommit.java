@@ -167,11 +167,16 @@ public final class GroupCommit implements EpochLog.Source {
         }
     }
 
+    /** Runs {@code action} on the executor, unless a probe that begins after this call finds a later epoch. */
+    public void runAfterOwnershipProbe(Runnable action) {
+        context.executeAfter(confirmer.confirmOwnership(), _ -> action.run());
+    }
+
     private void replyAfterConfirmation(PendingRequest<?> request) {
         unconfirmed.add(request);
         request.releasePayloads();
         long requiredOffset = writer.getNextSlot().offset();
-        context.executeAfter(confirmer.confirmOwnership(), _ -> {
+        runAfterOwnershipProbe(() -> {
             if (!unconfirmed.remove(request)) {
                 return;
             }
