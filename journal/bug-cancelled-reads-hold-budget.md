@@ -1,9 +1,14 @@
-# Cancelled reads of a failing object hold the read budget (open)
+# Cancelled reads of a failing object held the read budget
 
-- **Found by** an independent model reviewer.
-- **Symptom.** The GETs of one chunk answer 500. After 80 reads of it have timed out, a large read of another container gets no answer
-  until the fault ends.
-- **Cause.** `ReadAheadQueue` releases a charge only when its GET completes, an owner retries a GET without a limit, and `RangeReadCall`
-  does not notice the cancellation while it waits.
-- **Tried.** No fix yet. Closing a reader must cancel its store requests, except those that other readers share through the page cache.
-- **Test.** `StarvationTest.cancelledReadOfAFailingObjectBlocksNoOtherRead`, an expected failure.
+Found by an independent model reviewer.
+The GETs of one chunk answered 500. After 80 reads of it had timed out, a large read of another container got no answer until the fault ended.
+
+**Cause.** A charge was released only when its GET completed, an owner retries a GET without a limit, and `RangeReadCall` did not notice a cancellation while it waited.
+
+**Fix.** Each reader has a task scope, which its closing cancels, and its GETs wait through that scope. The end of a call closes its reader. Loads of table blocks, which readers share, are not cancelled; nor are reads of an inherited log that wait for a log bucket.
+
+**Failed attempt.** Cancelling every wait of the reader also failed a call whose bytes needed no request.
+
+**Cost.** One scope for each reader, and one listener for each GET.
+
+**Test.** `StarvationTest.cancelledReadOfAFailingObjectBlocksNoOtherRead`, which was an expected failure.

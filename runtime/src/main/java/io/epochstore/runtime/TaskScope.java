@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A scheduler whose tasks stop together. Thread-safe.
@@ -15,6 +16,8 @@ import java.util.function.Consumer;
  * CancellationException}. Tasks still start, so that their {@code finally} blocks release what they own.
  */
 public final class TaskScope implements Scheduler {
+    private static final ScopedValue<TaskScope> BOUND = ScopedValue.newInstance();
+
     private final Scheduler parent;
     private final Set<Wakeup> wakeups = new LinkedHashSet<>();
     private volatile boolean cancelled;
@@ -31,6 +34,28 @@ public final class TaskScope implements Scheduler {
             blocked = List.copyOf(wakeups);
         }
         blocked.forEach(wakeup -> wakeup.complete(true));
+    }
+
+    /**
+     * Returns the scope that {@link #callBound} has bound to the calling task, or else {@code fallback}. A component that
+     * several scopes share waits through it.
+     */
+    public static Scheduler getBoundOr(Scheduler fallback) {
+        return BOUND.isBound() ? BOUND.get() : fallback;
+    }
+
+    /** Returns {@code action} for another task, with the binding of the calling one. */
+    public static <T> Supplier<T> inheritBinding(Supplier<T> action) {
+        if (!BOUND.isBound()) {
+            return action;
+        }
+        TaskScope scope = BOUND.get();
+        return () -> scope.callBound(action);
+    }
+
+    /** Returns the result of {@code action}, with this scope bound to the calling task. No other task may need that result. */
+    public <T> T callBound(Supplier<T> action) {
+        return ScopedValue.where(BOUND, this).call(action::get);
     }
 
     public boolean isCancelled() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreRequest;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -40,9 +39,7 @@ class StarvationTest {
                             container.openRead(intact.segmentId(), 0, 1).thenAccept(RangeRead::close);
                     cluster.sleepMillis(30_000);
 
-                    KnownBug.expectFailure(
-                            "bug-cancelled-reads-hold-budget",
-                            () -> assertThat(read).isCompleted());
+                    assertThat(read).isCompleted();
                     cluster.clearFaults();
                     cluster.await(read);
                 });

@@ -29,6 +29,12 @@ class ParserFuzzTest {
         Path logFile = Path.of("target", "fuzz.log");
 
         Process jazzer = new ProcessBuilder(
+                        // A direct child inherits the peak RSS of this JVM, which libFuzzer would count against its
+                        // limit.
+                        "sh",
+                        "-c",
+                        "\"$@\"; exit $?",
+                        "sh",
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx256m",
                         "-XX:+UseSerialGC",

@@ -62,7 +62,8 @@ final class S3Protocol {
     private static boolean isTransientStatus(int statusCode) {
         return switch (statusCode) {
             // 200 is a failure after the request was accepted. 307 lasts until DNS has the bucket's address.
-            case 200, 307, 408, 409 -> true;
+            // MinIO answers 499 while it shuts down.
+            case 200, 307, 408, 409, 499 -> true;
             case 501 -> false;
             default -> statusCode >= 500;
         };

@@ -13,6 +13,7 @@ import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.ByteBuf;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
@@ -133,7 +134,7 @@ public final class StoreSession extends ForwardingObjectStore {
 
     private <T> T awaitResult(Request<T> request) {
         try {
-            return environment.scheduler().await(scheduler.submitRequest(request));
+            return TaskScope.getBoundOr(environment.scheduler()).await(scheduler.submitRequest(request));
         } catch (CancellationException cancellation) {
             request.cancel(false);
             Futures.addCallback(request, request::discardResult, _ -> {});

@@ -62,6 +62,7 @@ class S3ResponsesTest {
         "404, NoSuchBucket, REJECTED",
         "409, ConditionalRequestConflict, TRANSIENT",
         "501, NotImplemented, REJECTED",
+        "499, ClientDisconnected, TRANSIENT",
         "503, SlowDown, THROTTLED"
     })
     void errorDocumentFailsEveryOperation(int statusCode, String errorCode, Kind expectedKind) {

@@ -11,6 +11,7 @@ import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -57,7 +58,8 @@ public final class ChunkReader {
         var entries = new Span(extent.getChecksumPosition(firstBlockIndex), extent.getChecksumPosition(endBlockIndex));
 
         CompletableFuture<byte[]> separateEntries = entries.start() - blocks.end() > MAX_SKIPPED_BYTES
-                ? scheduler.fork("read-checksums", () -> readSpanBytes(extent.chunk(), entries))
+                ? scheduler.fork(
+                        "read-checksums", TaskScope.inheritBinding(() -> readSpanBytes(extent.chunk(), entries)))
                 : null;
         Span request = separateEntries == null ? new Span(blocks.start(), entries.end()) : blocks;
         try (ObjectContent content = readSpan(extent.chunk(), request)) {

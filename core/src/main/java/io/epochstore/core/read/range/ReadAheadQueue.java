@@ -9,6 +9,7 @@ import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -38,6 +39,10 @@ final class ReadAheadQueue {
     private final long segmentId;
     private final long endOffset;
     private final Scheduler scheduler;
+
+    /** The store requests wait through this scope. An owner would otherwise retry them without a limit. */
+    private final TaskScope requestScope;
+
     private final MemoryBudget budget;
     private final RequestTag tag;
     private final ReadSettings settings;
@@ -65,6 +70,7 @@ final class ReadAheadQueue {
         this.segmentId = segmentId;
         this.endOffset = endOffset;
         this.scheduler = scheduler;
+        this.requestScope = new TaskScope(scheduler);
         this.budget = resources.budget;
         this.tag = new RequestTag(
                 endOffset - startOffset <= MAX_QUERY_BYTES ? RequestClass.QUERY : RequestClass.BULK_READ, tenant);
@@ -114,6 +120,11 @@ final class ReadAheadQueue {
         requests.clear();
         fragments.clear();
         requestedOffset = returnedOffset;
+    }
+
+    /** Fails the current and later store requests. Thread-safe; does not block. */
+    void cancelRequests() {
+        requestScope.cancel();
     }
 
     private void adaptWindow() {
@@ -172,7 +183,8 @@ final class ReadAheadQueue {
                     chargedBytes,
                     scheduler.fork(
                             "fragment-read",
-                            () -> tag.call(() -> fragment.reader().readRange(offset, length)))));
+                            () -> requestScope.callBound(
+                                    () -> tag.call(() -> fragment.reader().readRange(offset, length))))));
             requestedOffset += length;
             if (requestedOffset == fragment.getEndOffset()) {
                 fragments.remove();

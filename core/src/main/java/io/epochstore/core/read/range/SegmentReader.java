@@ -110,7 +110,7 @@ public final class SegmentReader implements AutoCloseable {
         });
     }
 
-    /** Releases the read-ahead. Idempotent. */
+    /** Releases the read-ahead. An outstanding call fails if it waits for the store. Idempotent. */
     @Override
     public void close() {
         boolean ownsQueue;
@@ -118,6 +118,7 @@ public final class SegmentReader implements AutoCloseable {
             ownsQueue = !closed && !reading;
             closed = true;
         }
+        queue.cancelRequests();
         if (ownsQueue) {
             queue.discardReadAhead();
         }

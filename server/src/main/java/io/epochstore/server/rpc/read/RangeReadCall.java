@@ -88,6 +88,7 @@ final class RangeReadCall {
         }
         long startNanos = router.getMetrics().getNanoTime();
         try (RangeRead read = scheduler.await(container.openRead(request.getSegmentId(), nextOffset, maxLength))) {
+            responses.addTerminationListener(read::close);
             if (nextOffset == read.getEndOffset()) {
                 sendResponse(List.of(), read.getEndOffset());
             }
