@@ -17,6 +17,11 @@ public interface TailListener<K> {
      */
     boolean isReady();
 
+    /** Like {@link #isReady}, for a subscription at or near the end of its segment, which replays must not starve. */
+    default boolean isReadyForTail() {
+        return isReady();
+    }
+
     /**
      * Offers the next committed bytes of a subscription, which are at {@code index} of {@code source}.
      *

@@ -36,11 +36,17 @@ class TailTest {
         final List<Object> finalEvents = new ArrayList<>();
         BooleanSupplier readiness = () -> true;
         boolean refusesData;
+        boolean hasRoomForTail;
         int batchCount;
 
         @Override
         public boolean isReady() {
             return readiness.getAsBoolean();
+        }
+
+        @Override
+        public boolean isReadyForTail() {
+            return hasRoomForTail || isReady();
         }
 
         @Override
@@ -156,6 +162,59 @@ class TailTest {
 
             assertThat(listener.textById).containsEntry(1L, "part1part2");
             assertThat(packRead.get()).isEqualTo(expectsNewRead);
+        });
+    }
+
+    @Test
+    void subscriptionNearTheTailPassesAReplayOnAFullStream() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer replayed = cluster.createSegment(container, "replayed");
+            Writer live = cluster.createSegment(container, "live");
+            cluster.append(container, replayed.newAppend(1, "x".repeat(1 << 20)));
+            cluster.append(container, live.newAppend(1, "one"));
+            var listener = new RecordingListener();
+            listener.readiness = () -> false;
+            listener.hasRoomForTail = true;
+            TailSession<Long> session = container.openTailSession(listener);
+            session.subscribe(1L, replayed.segmentId(), 0);
+            session.subscribe(2L, live.segmentId(), 0);
+            cluster.sleepMillis(1000);
+
+            cluster.append(container, live.newAppend(2, "two"));
+
+            assertThat(listener.textById).isEqualTo(Map.of(2L, "onetwo"));
+        });
+    }
+
+    @Test
+    void resumptionsWithoutADeliveryDoNotKeepTheReadAhead() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "one"));
+            cluster.await(container.checkpointNow());
+            var listener = new RecordingListener();
+            listener.refusesData = true;
+            TailSession<Long> session = container.openTailSession(listener);
+            session.subscribe(1L, writer.segmentId(), 0);
+            cluster.sleepMillis(1000);
+            var packRead = new AtomicBoolean();
+            cluster.store.setFaultInjector(request -> {
+                packRead.compareAndSet(false, request.key().contains("/pack/"));
+                return new StoreFault.None();
+            });
+
+            for (int round = 0; round < 8; round++) {
+                session.resume();
+                cluster.sleepMillis(500);
+            }
+
+            assertThat(packRead).as("a new catch-up has read the bytes again").isTrue();
+            listener.refusesData = false;
+            session.resume();
+            cluster.sleepMillis(1000);
+            assertThat(listener.textById).containsEntry(1L, "one");
         });
     }
 

@@ -31,11 +31,14 @@ import org.jspecify.annotations.Nullable;
  * takes the commits since that snapshot from memory and becomes live. If they have left memory, it needs another catch-up.
  */
 final class CatchUp {
-    /** A longer pause ends the catch-up, which frees its permit and its read-ahead for other readers. */
+    /** A longer pause without a delivery ends the catch-up, which frees its permit and its read-ahead for other readers. */
     private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(2);
 
     /** After delivering this much, a catch-up yields its permit to a waiting subscription. */
     private static final long QUANTUM_BYTES = 16 << 20;
+
+    /** A subscription that is at most this far behind competes with live ones for its listener, instead of with replays. */
+    private static final long NEAR_TAIL_BYTES = 256 << 10;
 
     /** What the catch-ups of one epoch share. */
     record Services(
@@ -56,6 +59,7 @@ final class CatchUp {
     private @Nullable SegmentInfo target;
     private @Nullable SegmentReader reader;
     private boolean stepRunning;
+    private boolean pauseExpired;
     private boolean closed;
 
     CatchUp(Services services, CatchUpScheduler scheduler, TailSubscription<?> subscription) {
@@ -65,7 +69,7 @@ final class CatchUp {
         dispatcher = services.dispatcher();
         startOffset = subscription.nextOffset;
         includedCommitCount = dispatcher.getCommitCount();
-        pauseTimer = new OneShotTimer(services.context().executor(), this::close);
+        pauseTimer = new OneShotTimer(services.context().executor(), this::expirePause);
     }
 
     void start() {
@@ -120,9 +124,11 @@ final class CatchUp {
             } else if (!dispatcher.tryMakeLive(subscription, includedCommitCount)) {
                 scheduler.addSubscription(subscription);
             }
-        } else if (refused || !subscription.acceptsData()) {
+        } else if (refused || !acceptsData()) {
             subscription.pause();
-            if (reader == null || (!subscription.isBelowLimit() && scheduler.hasWaiters(subscription.subscriber))) {
+            if (reader == null
+                    || pauseExpired
+                    || (!subscription.isBelowLimit() && scheduler.hasWaiters(subscription.subscriber))) {
                 close();
             } else {
                 pauseTimer.startIfIdle(PAUSE_TIMEOUT);
@@ -131,8 +137,19 @@ final class CatchUp {
             close();
             scheduler.addSubscription(subscription);
         } else {
-            pauseTimer.cancel();
             readNext(segment.length());
+        }
+    }
+
+    private boolean acceptsData() {
+        return subscription.acceptsData(requireNonNull(target).length() - subscription.nextOffset <= NEAR_TAIL_BYTES);
+    }
+
+    /** A step that has resumed may still deliver. Otherwise the next pause ends the catch-up. */
+    private void expirePause() {
+        pauseExpired = true;
+        if (!stepRunning) {
+            close();
         }
     }
 
@@ -150,7 +167,7 @@ final class CatchUp {
         List<ByteBuf> delivered = new ArrayList<>();
         try {
             for (ByteBuf bytes = source.peekLoaded(); bytes != null; bytes = source.peekLoaded()) {
-                if (!subscription.acceptsData()
+                if (!acceptsData()
                         || !dispatcher.offerBytes(
                                 subscription,
                                 source.getNextOffset(),
@@ -160,6 +177,8 @@ final class CatchUp {
                     return false;
                 }
                 delivered.add(source.takeLoaded());
+                pauseTimer.cancel();
+                pauseExpired = false;
             }
             return true;
         } finally {

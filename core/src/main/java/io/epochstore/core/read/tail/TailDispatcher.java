@@ -124,7 +124,7 @@ final class TailDispatcher {
         if (section.getEndOffset() > subscription.nextOffset) {
             // A listener that was ready gets the whole commit, since each subscription that is left out needs a
             // catch-up.
-            boolean ready = subscription.subscriber.needsFlush || subscription.acceptsData();
+            boolean ready = subscription.subscriber.needsFlush || subscription.acceptsData(/* nearTail= */ true);
             if (!ready
                     || !offerBytes(
                             subscription,

@@ -48,8 +48,8 @@ final class TailSubscription<K> {
         return nextOffset < limitOffset;
     }
 
-    boolean acceptsData() {
-        return isBelowLimit() && subscriber.listener.isReady();
+    boolean acceptsData(boolean nearTail) {
+        return isBelowLimit() && (nearTail ? subscriber.listener.isReadyForTail() : subscriber.listener.isReady());
     }
 
     void pause() {

@@ -81,6 +81,10 @@ public final class SubscriptionStream {
     @GuardedBy("this")
     private long unsentBytes;
 
+    /** The part of {@code unsentBytes} that was accepted although the buffer was full. */
+    @GuardedBy("this")
+    private long overflowBytes;
+
     /** The size of the event that {@code sendAccount} refused, until that much is reserved; otherwise 0. */
     @GuardedBy("this")
     private int refusedBytes;
@@ -253,6 +257,7 @@ public final class SubscriptionStream {
             return;
         }
         unsentBytes = 0;
+        overflowBytes = 0;
         sendAccount.releaseAll();
         if (!tryReserve(refusedBytes)) {
             scheduleWakeup();
@@ -269,10 +274,23 @@ public final class SubscriptionStream {
         @Override
         public boolean isReady() {
             synchronized (SubscriptionStream.this) {
-                boolean ready = unsentBytes < MAX_BUFFERED_BYTES && refusedBytes == 0;
-                resumePending |= !ready;
-                return ready;
+                return hasRoom(unsentBytes);
             }
+        }
+
+        /** Replays refill the buffer as soon as it drains, so live subscriptions have a second one. */
+        @Override
+        public boolean isReadyForTail() {
+            synchronized (SubscriptionStream.this) {
+                return hasRoom(overflowBytes);
+            }
+        }
+
+        @GuardedBy("SubscriptionStream.this")
+        private boolean hasRoom(long bufferedBytes) {
+            boolean ready = bufferedBytes < MAX_BUFFERED_BYTES && refusedBytes == 0;
+            resumePending |= !ready;
+            return ready;
         }
 
         @Override
@@ -287,6 +305,7 @@ public final class SubscriptionStream {
                     flush();
                     return false;
                 }
+                overflowBytes += unsentBytes >= MAX_BUFFERED_BYTES ? length : 0;
                 unsentBytes += length;
                 try {
                     sink.addData(subscription.id, offset, source, index, length);
