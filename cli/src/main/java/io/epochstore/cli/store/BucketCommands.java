@@ -56,12 +56,15 @@ public final class BucketCommands {
                             description = "s3://bucket[/prefix][?endpoint=URL&region=NAME], as every node reaches it.")
                     List<String> uris) {
         printBuckets(
-                changeBuckets(
+                editBuckets(
                         store,
-                        safety,
-                        log ? Role.LOG : Role.CHUNK,
-                        StoreUri.parseList(String.join(",", uris)),
-                        List.of()),
+                        (editor, environment) -> changeBuckets(
+                                editor,
+                                environment,
+                                safety,
+                                log ? Role.LOG : Role.CHUNK,
+                                StoreUri.parseList(String.join(",", uris)),
+                                List.of())),
                 List.of(),
                 store,
                 printer);
@@ -77,7 +80,10 @@ public final class BucketCommands {
             @Mixin ResultPrinter printer,
             @Parameters(paramLabel = "INDEX", description = "The log bucket to retire.") int index,
             @Parameters(paramLabel = "URI", description = "An empty bucket.") String uri) {
-        var _ = changeBuckets(store, safety, Role.LOG, List.of(StoreUri.parse(uri)), List.of(index));
+        var _ = editBuckets(store, (editor, environment) -> {
+            retirement.verifyRetirement(editor, List.of(index));
+            return changeBuckets(editor, environment, safety, Role.LOG, List.of(StoreUri.parse(uri)), List.of(index));
+        });
         printBuckets(retirement.completeRetirement(store, List.of(index)), List.of(), store, printer);
     }
 
@@ -88,7 +94,10 @@ public final class BucketCommands {
             @Mixin ResultPrinter printer,
             @Parameters(paramLabel = "INDEX", arity = "1..*", split = ",", description = "The log buckets.")
                     List<Integer> indexes) {
-        var _ = editBuckets(store, (editor, _) -> editor.changeBuckets(Role.LOG, List.of(), indexes));
+        var _ = editBuckets(store, (editor, _) -> {
+            retirement.verifyRetirement(editor, indexes);
+            return editor.changeBuckets(Role.LOG, List.of(), indexes);
+        });
         printBuckets(retirement.completeRetirement(store, indexes), List.of(), store, printer);
     }
 
@@ -119,16 +128,14 @@ public final class BucketCommands {
     }
 
     private static BucketRecord changeBuckets(
-            StoreOption store,
+            BucketEditor editor,
+            Environment environment,
             BucketSafetyOption safety,
             Role role,
             List<StoreUri> uris,
             List<Integer> retiringIndexes) {
-        return editBuckets(store, (editor, environment) -> {
-            safety.verifyNewBuckets(editor, uris, environment);
-            return editor.changeBuckets(
-                    role, uris.stream().map(StoreUri::toString).toList(), retiringIndexes);
-        });
+        safety.verifyNewBuckets(editor, uris, environment);
+        return editor.changeBuckets(role, uris.stream().map(StoreUri::toString).toList(), retiringIndexes);
     }
 
     /** Opens only the format buckets, since an added one may be down or not yet relocated. */

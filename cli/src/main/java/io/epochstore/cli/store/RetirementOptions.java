@@ -40,13 +40,28 @@ final class RetirementOptions {
             description = "How long to wait for the containers to leave the bucket.")
     private Duration timeout;
 
+    @Option(
+            names = "--lost",
+            description =
+                    "The only log bucket is gone for good: retire it at once, and give up the appends that only it has. Then run 'epochstore repair'.")
+    private boolean lost;
+
+    /** Throws if the retirement of the buckets {@code indexes} must not begin. */
+    void verifyRetirement(BucketEditor editor, List<Integer> indexes) {
+        indexes.forEach(index -> editor.verifyRetirement(index, lost));
+    }
+
     BucketRecord completeRetirement(StoreOption option, List<Integer> indexes) {
         try (ClusterStore store = ClusterStore.open(option, BucketCommands.CLIENT_NAME)) {
             BucketRecord latest = store.buckets().getRecord();
-            awaitContainers(
-                    store,
-                    indexes.stream().filter(Predicate.not(latest::isRetired)).toList(),
-                    latest.number());
+            if (!lost) {
+                awaitContainers(
+                        store,
+                        indexes.stream()
+                                .filter(Predicate.not(latest::isRetired))
+                                .toList(),
+                        latest.number());
+            }
             var editor = new BucketEditor(
                     store.cluster(),
                     store.stores().getRetryingBuckets(),
@@ -59,6 +74,11 @@ final class RetirementOptions {
                     .getErr()
                     .println(
                             "Deny PUTs to a retired bucket for good before you empty it: a paused node could still commit there.");
+            if (lost) {
+                command.commandLine()
+                        .getErr()
+                        .println("Run 'epochstore repair': until then, a container whose log is lost does not open.");
+            }
             return latest;
         }
     }

@@ -13,6 +13,7 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EnsembleRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
+import io.epochstore.core.format.layout.IncompatibleStoreException;
 import io.epochstore.core.format.layout.OwnerRecord.Lineage;
 import io.epochstore.core.format.layout.OwnerRecords;
 import io.epochstore.core.format.layout.Rereader;
@@ -20,6 +21,7 @@ import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.runtime.Environment;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Changes a cluster's buckets, each time by creating the next {@link BucketRecord}. Every change may be repeated, and may
@@ -130,6 +133,51 @@ public final class BucketEditor {
                         id, role, State.ACTIVE, uri, originCheck.readOrigin(), storeId, unsafeAccepted));
             }
         });
+    }
+
+    /**
+     * Throws if the retirement of bucket {@code index} would stop containers, or discard a log that can be read.
+     *
+     * @param lost whether the retirement does not wait for the containers, since the only log bucket is gone
+     */
+    public void verifyRetirement(int index, boolean lost) {
+        BucketRecord latest = readRecord();
+        AddedBucket entry = requireAddedBucket(latest, index);
+        if (entry.role() != Role.LOG || entry.state() == State.RETIRED) {
+            return;
+        }
+        if (lost) {
+            // A retired bucket would vote that a committed slot of three copies is absent.
+            checkArgument(
+                    IntStream.rangeClosed(1, latest.number())
+                            .mapToObj(number -> records.requireRecord(number).listActive(Role.LOG))
+                            .noneMatch(active -> active.contains(index) && active.size() > 1),
+                    "bucket %s has been one of three log buckets; replace it without --lost",
+                    index);
+            checkArgument(!isUsable(latest, index), "bucket %s answers; retire or replace it without --lost", index);
+        } else if (latest.listActive(Role.LOG).equals(List.of(index))) {
+            checkArgument(
+                    isUsable(latest, index),
+                    "bucket %s is the only log bucket, and is unreachable. Restore it, or pass --lost to give up the appends that only it has",
+                    index);
+        }
+    }
+
+    private boolean isUsable(BucketRecord buckets, int index) {
+        AddedBucket entry = requireAddedBucket(buckets, index);
+        if (addedOwnership.listUnrelocated(buckets).contains(index)) {
+            return false;
+        }
+        ObjectStore bucket = openBucket(entry.uri());
+        try {
+            return Rereader.withBackoff(environment)
+                    .rereadOnFailure(() -> records.readIdentity(bucket)
+                            .orElseThrow(() ->
+                                    CorruptObjectException.forMissingObject(ClusterRecord.KEY, "every bucket has it")))
+                    .equals(entry.id());
+        } catch (ObjectStoreException | CorruptObjectException | IncompatibleStoreException _) {
+            return false;
+        }
     }
 
     /** Creates the copy of the latest record, if its change was interrupted before that. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.EpochEnd;
+import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -82,6 +83,7 @@ final class EpochRecovery {
         if (epochRecord.isSkipped()) {
             return Optional.of(loadFirstState(List.of()));
         }
+        verifyLogNotRetired(hint);
         scanLog(scanJournal(hint), () -> log.scan(restrictHint(hint).logOffset()));
         long firstUnwritten = log.findFirstUnwritten();
         // Without seals, a slot is part of the log only if no contender can end the log below it.
@@ -124,6 +126,7 @@ final class EpochRecovery {
         if (epochRecord.isSkipped()) {
             return new SealedEpoch(loadFirstState(List.of()), EpochEnd.ofStoppedOwner(epochRecord.snapshot(), 0));
         }
+        verifyLogNotRetired(hint);
         CompletableFuture<?> logScan = CompletableFuture.allOf();
         if (!sealsObserved) {
             JournalState unsealedState = scanJournalAndReportedLogEnd(hint);
@@ -206,6 +209,15 @@ final class EpochRecovery {
         return log.reachesReportedEnd()
                 ? state
                 : tryReadCommitted(hint).map(RecoveredState::journal).orElse(state);
+    }
+
+    /** A retired bucket reports every slot as absent, which says nothing about the end of the log. */
+    private void verifyLogNotRetired(TakeoverHint hint) {
+        if (EpochPlacement.isLogRetired(epochRecord.snapshot().placement().logBuckets(), store.buckets())) {
+            JournalState state = scanJournal(hint);
+            throw CorruptObjectException.forMissingObject(
+                    state.listLogCopies(state.logStart()).getFirst(), "its bucket was retired as lost");
+        }
     }
 
     /** Offsets from another epoch would only misdirect the search. */

@@ -153,6 +153,26 @@ class BucketEditorTest {
         });
     }
 
+    @Test
+    void onlyLogBucketIsRetiredAsLostIfAndOnlyIfItIsUnreachable() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.LOG, List.of("log"), List.of());
+            fixture.editor.verifyRetirement(1, /* lost= */ false);
+            assertThatThrownBy(() -> fixture.editor.verifyRetirement(1, /* lost= */ true))
+                    .hasMessageContaining("answers");
+
+            fixture.setFailing("log", true);
+            fixture.editor.verifyRetirement(1, /* lost= */ true);
+            assertThatThrownBy(() -> fixture.editor.verifyRetirement(1, /* lost= */ false))
+                    .hasMessageContaining("pass --lost");
+
+            fixture.editor.changeBuckets(Role.LOG, List.of("b", "c"), List.of());
+            fixture.editor.verifyRetirement(1, /* lost= */ false);
+            assertThatThrownBy(() -> fixture.editor.verifyRetirement(1, /* lost= */ true))
+                    .hasMessageContaining("one of three");
+        });
+    }
+
     private static void assertRefused(
             BucketFixture fixture, Role role, List<String> uris, List<Integer> retiringIndexes, String reason) {
         assertThatThrownBy(() -> fixture.editor.changeBuckets(role, uris, retiringIndexes))

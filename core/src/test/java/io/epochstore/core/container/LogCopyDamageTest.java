@@ -23,12 +23,16 @@ import io.epochstore.core.tools.repair.RepairOptions;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage and races in a cluster of several buckets, where the copies of a slot differ. */
 class LogCopyDamageTest {
@@ -155,6 +159,45 @@ class LogCopyDamageTest {
             release.complete(null);
 
             assertThat(cluster.await(segment).getSegment().length()).isZero();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairRecoversTheCheckpointAfterTheLossOfTheOnlyLogBucket(boolean ownerRuns) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.append(owner, writer.newAppend(1, "one"));
+            cluster.await(owner.checkpointNow());
+            cluster.append(owner, writer.newAppend(2, "two"));
+            buckets.loseBucket(1);
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+            cluster.injectFault(
+                    request -> request.operation() == StoreRequest.Operation.CREATE
+                            && request.key().endsWith(".b1"),
+                    TRANSIENT_FAILURE);
+            CompletableFuture<Long> pending = cluster.startAppend(owner, writer.newAppend(3, "three"));
+            if (!ownerRuns) {
+                owner.close();
+            }
+
+            buckets.replaceLostBucket();
+            Container blocked = cluster.createContainer("blocked", CONTAINER_ID);
+            cluster.sleepMillis(5000);
+            var _ = blocked.open(TakeoverHint.NONE);
+            cluster.sleepMillis(10_000);
+            assertThat(blocked.getStatus().state()).isEqualTo(ContainerStatus.State.DAMAGED);
+            blocked.close();
+            repairContainer(cluster, buckets);
+
+            Container next = cluster.openContainer("next");
+            assertThat(cluster.readAll(next, writer)).isIn(ownerRuns ? List.of("one", "onetwo") : List.of("one"));
+            assertThat(pending.state()).isNotEqualTo(Future.State.SUCCESS);
+            assertThat(cluster.openStoredSegment("a").getSegment().sealed()).isTrue();
+            Writer later = cluster.createSegment(next, "b");
+            assertThat(cluster.append(next, later.newAppend(1, "new"))).isZero();
         });
     }
 

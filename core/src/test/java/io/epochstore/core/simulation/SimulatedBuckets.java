@@ -212,6 +212,12 @@ public final class SimulatedBuckets {
                 BucketRouter.of(openFormatBuckets(noObjects, operator), operator.scheduler()), cluster.clusterId());
     }
 
+    /** Replaces the lost log bucket, and retires it without waiting for the containers. */
+    public void replaceLostBucket() {
+        addBuckets(Role.LOG, 1, List.of(lostBucket));
+        latestRecord = editor.completeRetirement(lostBucket);
+    }
+
     public void addChunkBucket() {
         addBuckets(Role.CHUNK, 1, List.of());
     }

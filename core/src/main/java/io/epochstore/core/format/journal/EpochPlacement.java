@@ -64,6 +64,11 @@ public record EpochPlacement(int bucketRecordNumber, int recordBucket, int journ
         return buckets.isReachable(journalBucket) && unreachableCount <= nextLog.size() / 2;
     }
 
+    /** Returns whether the log has one bucket, which is retired. Only a loss of that bucket leaves a latest epoch so. */
+    public static boolean isLogRetired(List<Integer> logBuckets, BucketDirectory buckets) {
+        return logBuckets.size() == 1 && buckets.getRecord().isRetired(logBuckets.getFirst());
+    }
+
     public JournalKey getJournalKey(int containerId, long epoch, long offset) {
         return new JournalKey(
                 containerId, epoch, offset, offset == JournalState.FIRST_SLOT ? recordBucket : journalBucket);

@@ -106,7 +106,11 @@ final class SurvivingSlots<T> {
                 new SlotAccess<>(
                         copies::apply,
                         offset -> toObserved(quorum.readAllCopies(copies.apply(offset))),
-                        (offset, seal) -> toObserved(quorum.sealSlot(copies.apply(offset), seal))));
+                        // A retired bucket accepts no commit, as if every slot were sealed.
+                        (offset, seal) -> EpochPlacement.isLogRetired(
+                                        buckets, context.getStore().buckets())
+                                ? new Observed<>(new Slot.Sealed<>(0), copies.apply(offset))
+                                : toObserved(quorum.sealSlot(copies.apply(offset), seal))));
     }
 
     private static Observed<StoredLogHeader> toObserved(LogQuorum.Observation observation) {
