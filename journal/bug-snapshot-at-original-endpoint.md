@@ -12,4 +12,6 @@ the store. If ZooKeeper is empty or was not written after t, a new node gets ide
 history 2. Only a synchronous write of each commit outside the store would separate them. The same argument covers an empty ZooKeeper with the
 source of a move, a copy that a test cluster has served, or a backup without owner records.
 
+An independent model tester of the operator's tools showed the same with `rclone sync --checksum`, which leaves the permanent objects untouched.
+
 It does not cover a test cluster beside a *running* original, which could refuse a request in each added bucket. That was not built.
