@@ -16,6 +16,7 @@ import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Parallel;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -322,6 +323,9 @@ class BucketOwnershipTest {
 
             assertThat(fixture.createEditor(List.of("copy")).readRecord()).isEqualTo(new BucketRecord(1, 1, List.of()));
             assertThat(fixture.editor.readRecord().number()).isZero();
+            // The checksum follows an empty list and tagged field 1 of length 0.
+            byte[] stored = fixture.getObjects("copy").get("buckets/V1");
+            assertThat(Arrays.copyOf(stored, stored.length - Integer.BYTES)).endsWith(0, 1, 0);
         });
     }
 

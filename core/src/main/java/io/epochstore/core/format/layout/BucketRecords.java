@@ -151,7 +151,8 @@ public final class BucketRecords {
     private static void createObject(NumberedRecords target, BucketRecord content) {
         List<AddedBucket> buckets = content.addedBuckets();
         BinaryWriter body = new BinaryWriter().writeList(buckets, BucketRecords::writeBucket);
-        if (buckets.stream().anyMatch(bucket -> bucket.storeId() != null)) {
+        // The tag is all that makes a reader of format 3 refuse a record without buckets.
+        if (buckets.isEmpty() || buckets.stream().anyMatch(bucket -> bucket.storeId() != null)) {
             TaggedFields.writeField(
                     body, STORE_IDS_TAG, field -> buckets.forEach(bucket -> writeStoreId(bucket, field)));
         }
