@@ -243,7 +243,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
 
     @Override
     public void onClockSuspect() {
-        suspectIntervals.openInterval(commands::processQueue);
+        suspectIntervals.openInterval(state.getSnapshot().log(), commands::processQueue);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceHost;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
 import io.epochstore.core.state.epoch.EpochContext;
+import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.write.checkpoint.Urgency;
 import io.epochstore.core.write.commit.CommitClock;
 import java.time.Duration;
@@ -39,8 +40,8 @@ final class SuspectIntervalRecorder {
     }
 
     /** Opens an interval, unless one has begun, and then runs {@code onOpened}. Both happen on the epoch's executor. */
-    void openInterval(Runnable onOpened) {
-        clock.tryBeginSuspectInterval()
+    void openInterval(List<LiveChunk> liveLog, Runnable onOpened) {
+        clock.tryBeginSuspectInterval(liveLog)
                 .ifPresent(startMillis -> context.startTask("open-suspect-interval", () -> {
                     // Running on the loop orders this after a closing in progress, and wakes the loop.
                     loop.runExclusively(() -> loop.commitTransaction(

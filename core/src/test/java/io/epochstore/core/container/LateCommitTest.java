@@ -33,7 +33,8 @@ class LateCommitTest {
         REQUEST,
         RESPONSE,
         EARLIER_SLOT,
-        SECOND_COPY
+        SECOND_COPY,
+        CONFIRMATION
     }
 
     @ParameterizedTest
@@ -57,7 +58,11 @@ class LateCommitTest {
             Writer writer = cluster.createSegment(first, POLICY);
             Writer other = cluster.createSegment(first, "van");
             var release = new CompletableFuture<Void>();
-            String keyPattern = delay == Delay.SECOND_COPY ? ".*/log/.*\\.b[23]" : ".*/log/.*";
+            String keyPattern = switch (delay) {
+                case REQUEST, RESPONSE, EARLIER_SLOT -> ".*/log/.*";
+                case SECOND_COPY -> ".*/log/.*\\.b[23]";
+                case CONFIRMATION -> ".*/journal/.*";
+            };
             cluster.injectFault(
                     request -> request.key().matches(keyPattern),
                     delay == Delay.RESPONSE ? new StoreFault.HoldResponse(release) : new StoreFault.Hold(release));
@@ -96,6 +101,31 @@ class LateCommitTest {
                 assertAgesFrom(uncommittedMillis, cluster, container, writer);
             });
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void chunkWithSuspectTimeDoesNotDateEarlierCommit(boolean writtenBySuccessor) {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(owner, POLICY);
+            Writer other = cluster.createSegment(owner, "van");
+            CompletableFuture<Void> release = cluster.holdCreates("a", "/log/");
+            CompletableFuture<Long> append = cluster.startAppend(owner, writer.newAppend(1, "data"));
+            cluster.sleepMillis(20_000);
+            long uncommittedMillis = releaseCommit(cluster, release, append);
+
+            cluster.store.setClockSkew(Duration.ofHours(-1));
+            if (writtenBySuccessor) {
+                owner.close();
+                owner = cluster.openContainer("b");
+            }
+            cluster.await(owner.getSegmentInfo(writer.segmentId()));
+            cluster.append(owner, other.newAppend(1, "other"));
+            owner.close();
+            cluster.store.setClockSkew(Duration.ZERO);
+            assertAgesFrom(uncommittedMillis, cluster, cluster.openContainer("c"), writer);
+        });
     }
 
     @Test

@@ -2,9 +2,11 @@ package io.epochstore.core.write.commit;
 
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.state.segment.CommitTimeBound;
+import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -72,14 +74,21 @@ public final class CommitClock {
         return buckets.estimateTimesMillis(_ -> true).max().orElseGet(clock::currentTimeMillis);
     }
 
-    /** Returns the start of a new suspect interval, which covers all chunks that have yet to commit, or empty if one has begun. */
-    public OptionalLong tryBeginSuspectInterval() {
+    /**
+     * Returns the start of a new suspect interval, or empty if one has begun. It covers all chunks that have yet to commit, and
+     * the late commits of {@code liveLog}, which a successor would date by a chunk of this interval.
+     */
+    public OptionalLong tryBeginSuspectInterval(List<LiveChunk> liveLog) {
         if (intervalState != IntervalState.CLOSED) {
             return OptionalLong.empty();
         }
         intervalState = IntervalState.OPENING;
         advanceTo(Math.max(lastTimeMillis + 1, Math.min(clock.currentTimeMillis(), readStoreTimeMillis())));
-        return OptionalLong.of(Objects.requireNonNullElse(uncommittedTimesMillis.peek(), lastTimeMillis));
+        return OptionalLong.of(liveLog.stream()
+                .filter(chunk ->
+                        chunk.getEffectiveCommitTimeMillis() > chunk.getHeader().commitTimeMillis())
+                .mapToLong(chunk -> chunk.getHeader().commitTimeMillis())
+                .reduce(Objects.requireNonNullElse(uncommittedTimesMillis.peek(), lastTimeMillis), Math::min));
     }
 
     /** Takes note that the interval of {@link #tryBeginSuspectInterval} is durable. */
