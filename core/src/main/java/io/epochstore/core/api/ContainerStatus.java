@@ -6,7 +6,7 @@ import java.time.Duration;
  * The state and load of a container instance. Counters start at 0 when the instance is created.
  *
  * @param hint the current epoch and its journal and log positions
- * @param commitPending whether an operation waits for its log commit
+ * @param commitPending whether an operation waits for its log commit, or all requests for a renewal of the epoch
  */
 public record ContainerStatus(
         int containerId,

@@ -39,7 +39,7 @@ public enum ErrorCode {
     NOT_OWNER,
     /** The container stopped while the request was in the log pipeline: retry at the current owner. */
     OUTCOME_UNKNOWN,
-    /** The store refuses an object that a query needs, or the query met a defect. */
+    /** The store refuses an object that a query needs or a request of maintenance, or the query met a defect. */
     INTERNAL,
     /** A stored object is corrupt or missing. The message names its key. */
     DATA_CORRUPTED

@@ -53,6 +53,7 @@ final class ContainerLifecycle {
     private static final int MAX_QUEUED_REQUESTS = 65_536;
     private static final Duration DAMAGED_RETRY_DELAY = Duration.ofSeconds(2);
 
+    private static final Duration BLOCKED_CLAIM_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final Duration PLACEMENT_CHECK_INTERVAL = Duration.ofMillis(200);
 
     private enum Phase {
@@ -190,7 +191,7 @@ final class ContainerLifecycle {
                 containerId,
                 state,
                 current == null ? lastPosition : current.getPosition(),
-                current != null && current.isCommitPending(),
+                phase == Phase.RENEWING || (current != null && current.isCommitPending()),
                 instance.load().toLoad(),
                 current == null ? ContainerStatus.Backlog.NONE : current.getBacklog(),
                 takeoverCost,
@@ -254,6 +255,45 @@ final class ContainerLifecycle {
 
     private void claimEpoch(TakeoverHint hint) {
         serveAfter(transition.claimEpoch(hint), hint);
+        if (node.buckets().getRecord().getBucketCount() > 1) {
+            abandonClaimIfBlocked(transition, hint);
+        }
+    }
+
+    /** A takeover that waits for a bucket would keep its admission and memory from those in healthy buckets. */
+    private void abandonClaimIfBlocked(EpochTransition attempt, TakeoverHint hint) {
+        executor.schedule(BLOCKED_CLAIM_CHECK_INTERVAL, () -> {
+            if (phase == Phase.TERMINATED || !attempt.equals(transition)) {
+                return;
+            }
+            attempt.getScope()
+                    .findBlockingBucket()
+                    .ifPresentOrElse(
+                            bucket -> {
+                                replaceTransition();
+                                claimWhenReachable(bucket, hint);
+                            },
+                            () -> abandonClaimIfBlocked(attempt, hint));
+        });
+    }
+
+    private void claimWhenReachable(int bucket, TakeoverHint hint) {
+        executor.schedule(BLOCKED_CLAIM_CHECK_INTERVAL, () -> {
+            if (phase == Phase.TERMINATED) {
+                return;
+            }
+            if (node.buckets().isReachable(bucket)) {
+                claimEpoch(hint);
+            } else {
+                claimWhenReachable(bucket, hint);
+            }
+        });
+    }
+
+    private void replaceTransition() {
+        EpochTransition abandoned = transition;
+        transition = new EpochTransition(node, containerId, loadBytesPerSecond);
+        abandoned.getScope().cancel();
     }
 
     private void acceptGrant(HandoffGrant grant) {
@@ -262,13 +302,24 @@ final class ContainerLifecycle {
 
     /** If damage stops {@code claim}, ordinary takeovers with {@code hint} follow. */
     private void serveAfter(CompletableFuture<EpochTransition.Claim> claim, TakeoverHint hint) {
-        continueAfter(claim, this::startServing, cause -> {
-            if (cause instanceof CorruptObjectException damage && phase != Phase.TERMINATED) {
-                retryClaimLater(hint, damage);
-            } else {
-                terminateAfterFailure(cause);
-            }
-        });
+        EpochTransition attempt = transition;
+        continueAfter(
+                claim,
+                result -> {
+                    if (attempt.equals(transition)) {
+                        startServing(result);
+                    }
+                },
+                cause -> {
+                    if (!attempt.equals(transition)) {
+                        return;
+                    }
+                    if (cause instanceof CorruptObjectException damage && phase != Phase.TERMINATED) {
+                        retryClaimLater(hint, damage);
+                    } else {
+                        terminateAfterFailure(cause);
+                    }
+                });
     }
 
     private void retryClaimLater(TakeoverHint hint, CorruptObjectException damage) {
@@ -282,8 +333,7 @@ final class ContainerLifecycle {
         blockedTakeover = new BlockedTakeover(
                 damage, previous == null ? node.environment().clock().nanoTime() : previous.startNanos());
         phase = Phase.DAMAGED;
-        transition.getScope().cancel();
-        transition = new EpochTransition(node, containerId, loadBytesPerSecond);
+        replaceTransition();
         dispatchQueued();
         executor.schedule(DAMAGED_RETRY_DELAY, () -> {
             if (phase == Phase.DAMAGED) {
@@ -371,7 +421,11 @@ final class ContainerLifecycle {
         if (current.getPlacement().logBuckets().stream().anyMatch(node.buckets()::isHealthy)) {
             var _ = transition.prefetchState(position);
         }
-        continueAfter(transition.createOffer(position.epoch()), offer -> {
+        // The epoch cannot end before its journal record in flight has committed, so it serves until then.
+        CompletableFuture<HandoffOffer> prepared = transition
+                .createOffer(position.epoch())
+                .thenCompose(offer -> current.whenIssuedRecordCommitted().handle((_, _) -> offer));
+        continueAfter(prepared, offer -> {
             if (phase == Phase.SERVING) {
                 endEpoch(
                         current,

@@ -159,8 +159,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 if (failure instanceof CorruptObjectException damage && !damage.isRefused()) {
                     throw damage;
                 }
+                // A client repeats OVERLOADED until its timeout, and would never show a denied deletion.
+                boolean permanent = failure instanceof ObjectStoreException refusal && !refusal.isRetryable();
                 throw new ContainerException(
-                        ErrorCode.OVERLOADED, "the store refused a maintenance request: " + failure.getMessage());
+                        permanent ? ErrorCode.INTERNAL : ErrorCode.OVERLOADED,
+                        "the store refused a maintenance request: " + failure.getMessage());
             }
             // A fenced owner finds nothing to do, which says nothing about its successor's backlog.
             context.getScheduler().await(confirmer.confirmOwnership());
@@ -190,6 +193,10 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
 
     TailRegistry getTails() {
         return tails;
+    }
+
+    CompletableFuture<JournalState> whenIssuedRecordCommitted() {
+        return context.journal().whenIssuedRecordCommitted();
     }
 
     CompletableFuture<Void> whenJournalFull() {

@@ -6,14 +6,18 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.table.TableStore;
+import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.state.epoch.DamageRegistry;
+import io.epochstore.core.tools.inspect.ContainerInspector;
+import io.epochstore.core.tools.inspect.IntentCheck;
 import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.TaskScope;
+import java.util.Optional;
 
 /**
  * The tasks and store access of one epoch, from its prefetch to its end, and the takeover that claims it. Confined to
@@ -28,6 +32,7 @@ final class EpochScope {
     private final ContainerStore store;
     private final TableStore tableStore;
     private final TakeoverBudget.Account takeoverAccount;
+    private final TakeoverObjectStore takeoverObjects;
     private final Takeover takeover;
 
     EpochScope(NodeResources node, int containerId, long loadBytesPerSecond) {
@@ -42,12 +47,13 @@ final class EpochScope {
                 node.clusterId(),
                 containerId,
                 new BackoffRereader(environment, damage::containsObject, damage::addFailure));
+        takeoverObjects = new TakeoverObjectStore(objects, node.buckets(), environment.clock());
         var takeoverStore = new ContainerStore(
-                objects, node.buckets(), node.clusterId(), containerId, Rereader.withBackoff(environment));
+                takeoverObjects, node.buckets(), node.clusterId(), containerId, Rereader.withBackoff(environment));
         tableStore =
                 new TableStore(store, tasks, node.blockCache(), node.config().table());
         takeoverAccount = node.takeoverBudget().openAccount(loadBytesPerSecond);
-        takeover = new Takeover(takeoverStore, environment, takeoverAccount);
+        takeover = new Takeover(takeoverStore, environment, takeoverAccount, this::verifyJournalEnd);
     }
 
     Environment getEnvironment() {
@@ -60,6 +66,19 @@ final class EpochScope {
 
     Takeover getTakeover() {
         return takeover;
+    }
+
+    private void verifyJournalEnd(RecoveredState state) {
+        new IntentCheck(store, environment.scheduler(), state.journal())
+                .findLoss(ContainerInspector.Version.of(state, tableStore))
+                .ifPresent(loss -> {
+                    throw loss;
+                });
+    }
+
+    /** Returns an unreachable bucket for which the takeover waits. */
+    Optional<Integer> findBlockingBucket() {
+        return takeoverObjects.findBlockingBucket();
     }
 
     long getRequestCount() {

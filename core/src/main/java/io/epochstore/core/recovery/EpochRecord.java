@@ -151,6 +151,11 @@ public record EpochRecord(
         return snapshot.epoch() <= lastSkippedEpoch;
     }
 
+    /** An owner of format 1 deleted the marks of a record before it wrote the next. Format 2 is not told apart. */
+    public boolean mayDependOnLastJournalRecord() {
+        return !permanentSlots.includesFirstJournalSlot();
+    }
+
     /** Returns whether a repair created this record, so that no node has served the epoch. */
     boolean isCreatedByRepair() {
         return reservedUntilMillis != 0 || repairedLogEnd.isPresent();

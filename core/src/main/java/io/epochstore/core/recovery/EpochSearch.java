@@ -11,8 +11,11 @@ import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -28,6 +31,7 @@ final class EpochSearch {
     private static final int ADJACENT_PROBES = 7;
 
     private static final int EXPONENTIAL_PROBES = 14;
+    private static final Duration REACHABILITY_CHECK_INTERVAL = Duration.ofMillis(500);
 
     private final ContainerStore store;
     private final Scheduler scheduler;
@@ -102,7 +106,13 @@ final class EpochSearch {
                         new LogKey(store.containerId(), epoch + 1, 0))
                 .distinct()
                 .toList();
-        int firstPresent = probeKeys(evidence).indexOf(true);
+        int firstPresent = Parallel.map(
+                        scheduler,
+                        "epoch-probe",
+                        Probes.MAX_CONCURRENCY,
+                        evidence,
+                        key -> probeSuccessorKey(epoch, key))
+                .indexOf(true);
         if (firstPresent >= 0
                 && !(evidence.get(firstPresent) instanceof EpochKey)
                 && !store.objects().exists(nextRecord.format())) {
@@ -145,6 +155,32 @@ final class EpochSearch {
                             + stored.orElseThrow().getClaim());
         }
         return stored;
+    }
+
+    /**
+     * From format 3 on, the bucket of the next record decides alone, unless it has lost both that record and its journal
+     * slot 1. A key in another bucket therefore counts as absent while that bucket is unreachable.
+     */
+    private boolean probeSuccessorKey(long epoch, ChunkKey key) {
+        int bucket = store.buckets().locate(key.format());
+        if (bucket == store.buckets().locate(getKey(epoch + 1).format())) {
+            return store.objects().exists(key.format());
+        }
+        CompletableFuture<Optional<ObjectContent>> request =
+                store.objects().readAsync(key.format(), ByteRange.of(0, 1), scheduler);
+        CompletableFuture<Boolean> present = request.thenApply(content -> {
+            content.ifPresent(ObjectContent::close);
+            return content.isPresent();
+        });
+        do {
+            scheduler.awaitCompletion(present, REACHABILITY_CHECK_INTERVAL);
+        } while (!present.isDone() && store.buckets().isReachable(bucket));
+        boolean abandoned = !present.isDone()
+                && EpochRecord.read(store, epoch)
+                        .filter(found -> found.permanentSlots().includesFirstJournalSlot())
+                        .isPresent()
+                && request.cancel(false);
+        return !abandoned && scheduler.await(present);
     }
 
     private static String describeEvidence(TakeoverHint hint) {

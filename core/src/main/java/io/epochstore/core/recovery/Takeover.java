@@ -63,6 +63,7 @@ public final class Takeover {
     private final Scheduler scheduler;
     private final TakeoverBudget.Account account;
     private final EpochSearch epochs;
+    private final Consumer<RecoveredState> verifyJournalEnd;
     private @Nullable EpochRecovery prefetched;
     private @Nullable UUID offeredAttemptId;
     private @Nullable UUID confirmedAttemptId;
@@ -76,6 +77,21 @@ public final class Takeover {
 
     /** Creates a takeover that waits for {@code account}. The headers that it returns stay charged to that account. */
     public Takeover(ContainerStore store, Environment environment, TakeoverBudget.Account account) {
+        this(store, environment, account, _ -> {});
+    }
+
+    /**
+     * Creates the takeover of a node.
+     *
+     * @param verifyJournalEnd gets the state of an epoch that {@linkplain EpochRecord#mayDependOnLastJournalRecord may depend
+     *     on its last record} before any seal, and throws {@link CorruptObjectException} if that record is lost
+     */
+    public Takeover(
+            ContainerStore store,
+            Environment environment,
+            TakeoverBudget.Account account,
+            Consumer<RecoveredState> verifyJournalEnd) {
+        this.verifyJournalEnd = verifyJournalEnd;
         this.account = account;
         this.store = store;
         this.environment = environment;
@@ -339,7 +355,12 @@ public final class Takeover {
                     "a repair reserves the container until " + Instant.ofEpochMilli(latest.reservedUntilMillis()));
         }
         long startNanos = environment.clock().nanoTime();
-        SealedEpoch sealedEpoch = runUnlessSuperseded(recovery, () -> recovery.seal(hint));
+        SealedEpoch sealedEpoch = runUnlessSuperseded(recovery, () -> {
+            if (latest.mayDependOnLastJournalRecord()) {
+                recovery.tryReadCommitted(hint).ifPresent(verifyJournalEnd);
+            }
+            return recovery.seal(hint);
+        });
         sealDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
         return sealedEpoch;
     }

@@ -52,7 +52,7 @@ class DamagedPayloadTest {
             byte[] intact = corruptText(cluster, log.key(), "middle");
             Container second = cluster.openContainer("b");
             cluster.append(second, log.affected().newAppend(4, "!"));
-            runMaintenance(cluster, second);
+            runMaintenance(cluster, second, /* retainsDamage= */ true);
             assertServesEpoch(second, 2);
             assertThat(second.getStatus().backlog().liveLogChunks()).isZero();
 
@@ -84,7 +84,7 @@ class DamagedPayloadTest {
             Container container = cluster.openContainer("b");
             cluster.injectFault(request -> request.key().equals(log.key()), new StoreFault.ReportAbsent());
             cluster.await(container.deleteSegment(log.affected().segmentId()));
-            runMaintenance(cluster, container);
+            runMaintenance(cluster, container, /* retainsDamage= */ true);
             assertReadFails(
                     () -> cluster.readAll(container, log.unrelated()),
                     ErrorCode.DATA_CORRUPTED,
@@ -93,7 +93,7 @@ class DamagedPayloadTest {
 
             cluster.clearFaults();
             assertThat(cluster.readAll(container, log.unrelated())).isEqualTo("other");
-            runMaintenance(cluster, container);
+            runMaintenance(cluster, container, /* retainsDamage= */ false);
             assertReleased(cluster, container, log.key());
             assertServesEpoch(container, 2);
         });
@@ -108,11 +108,11 @@ class DamagedPayloadTest {
             corruptText(cluster, log.key(), "middle");
             Container container = cluster.openContainer("b");
             cluster.await(container.truncateSegment(segmentId, 10));
-            runMaintenance(cluster, container);
+            runMaintenance(cluster, container, /* retainsDamage= */ true);
             assertThat(cluster.getObjects()).containsKey(log.key());
 
             cluster.await(deletes ? container.deleteSegment(segmentId) : container.truncateSegment(segmentId, 11));
-            runMaintenance(cluster, container);
+            runMaintenance(cluster, container, /* retainsDamage= */ false);
             assertReleased(cluster, container, log.key());
         });
     }
@@ -185,8 +185,12 @@ class DamagedPayloadTest {
         });
     }
 
-    private static void runMaintenance(TestCluster cluster, Container container) {
-        cluster.await(container.compactNow());
+    private static void runMaintenance(TestCluster cluster, Container container, boolean retainsDamage) {
+        if (retainsDamage) {
+            cluster.assertFailure(ErrorCode.DATA_CORRUPTED, container.compactNow());
+        } else {
+            cluster.await(container.compactNow());
+        }
         cluster.await(container.collectNow());
         cluster.await(container.auditNow(0));
         cluster.sleepMillis(5000);

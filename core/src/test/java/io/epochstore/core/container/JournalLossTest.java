@@ -3,12 +3,31 @@ package io.epochstore.core.container;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.Damage;
+import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.journal.JournalEdit;
+import io.epochstore.core.format.journal.JournalRecord;
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreRequest.Operation;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +103,94 @@ class JournalLossTest {
             assertThat(cluster.store.getRequestCount(Operation.DELETE)).isGreaterThan(deleteCount);
             assertThat(cluster.findKeys(JOURNAL_PREFIX)).hasSize(recordCount);
         });
+    }
+
+    @Test
+    void lostCheckpointOfAFormat1EpochStopsTheTakeover() {
+        runScenario(cluster -> verifyLossInFormat1(cluster, 1, JournalEdit.AdvanceLog.class::isInstance, "/log/"));
+    }
+
+    @Test
+    void lostCompactionOfAFormat1EpochStopsTheTakeover() {
+        runScenario(cluster -> verifyLossInFormat1(
+                cluster,
+                2,
+                edit -> edit instanceof JournalEdit.PublishIntent(ChunkKey key) && key instanceof SegmentChunkKey,
+                "/pack/"));
+    }
+
+    @Test
+    void lostTableMergeOfAFormat1EpochStopsTheTakeover() {
+        runScenario(cluster -> verifyLossInFormat1(
+                cluster,
+                12,
+                edit -> edit instanceof JournalEdit.ReplaceTables replacement
+                        && !replacement.removed().isEmpty(),
+                "/table/O0"));
+    }
+
+    /**
+     * Ends the journal before the first record with {@code lostEdit}. That is harmless until the keys that contain {@code
+     * collectedKeyPart} are deleted, which an owner of format 1 did before it wrote the next record.
+     */
+    private static void verifyLossInFormat1(
+            TestCluster cluster, int appendCount, Predicate<JournalEdit> lostEdit, String collectedKeyPart) {
+        cluster.injectFault(request -> request.operation() == Operation.DELETE, TestCluster.TRANSIENT_FAILURE);
+        Container first = cluster.openContainer("a");
+        Writer writer = cluster.createSegment(first, "truck");
+        for (int sequence = 1; sequence <= appendCount; sequence++) {
+            cluster.append(first, writer.newAppend(sequence, "x"));
+            cluster.await(first.checkpointNow());
+        }
+        cluster.await(first.compactNow());
+        first.close();
+        cluster.sleepMillis(1000);
+        cluster.clearFaults();
+        var store = new ContainerStore(
+                cluster.store.getBackingStore(), TestCluster.CLUSTER.clusterId(), TestCluster.CONTAINER_ID);
+        long lostOffset = LongStream.range(1, first.getStatus().hint().journalOffset())
+                .filter(offset -> JournalRecord.readSlot(store, new JournalKey(TestCluster.CONTAINER_ID, 1, offset))
+                                instanceof Slot.Written<JournalRecord> written
+                        && written.content() instanceof JournalRecord.Delta delta
+                        && delta.edits().stream().anyMatch(lostEdit))
+                .findFirst()
+                .orElseThrow();
+        Map<String, byte[]> objects = cluster.getObjects();
+        objects.keySet()
+                .removeIf(key ->
+                        ChunkKey.parse(key).orElseThrow() instanceof JournalKey slot && slot.offset() >= lostOffset);
+        removeTaggedFields(cluster, EpochRecord.read(store, 1).orElseThrow());
+        Map<String, byte[]> collected = Map.copyOf(Maps.filterKeys(objects, key -> key.contains(collectedKeyPart)));
+        objects.keySet().removeAll(collected.keySet());
+        Set<String> keys = Set.copyOf(objects.keySet());
+
+        Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+        CompletableFuture<ContainerStatus> opened = second.open(TakeoverHint.NONE);
+        cluster.sleepMillis(20_000);
+
+        assertThat(second.getStatus().state()).isEqualTo(ContainerStatus.State.DAMAGED);
+        assertThat(second.getStatus().damage().objects())
+                .extracting(Damage.DamagedObject::key)
+                .containsExactly(JOURNAL_PREFIX + lostOffset);
+        assertThat(objects.keySet()).isEqualTo(keys);
+        assertThat(cluster.runFsck().problems()).extracting(Problem::subject).contains(JOURNAL_PREFIX + lostOffset);
+
+        objects.putAll(collected);
+        cluster.await(opened);
+        assertThat(cluster.readAll(second, writer)).isEqualTo("x".repeat(appendCount));
+    }
+
+    private static void removeTaggedFields(TestCluster cluster, EpochRecord stored) {
+        BinaryWriter body = new BinaryWriter()
+                .writeString(stored.ownerId())
+                .writeUuid(stored.attemptId())
+                .writeVarLong(0)
+                .writeVarLong(0);
+        stored.snapshot().writeTo(body);
+        cluster.getObjects()
+                .put(
+                        stored.getKey().format(),
+                        Envelope.encode(TestCluster.CLUSTER.clusterId(), stored.getKey(), body.toByteArray()));
     }
 
     private static void loseJournalSlot(TestCluster cluster, int offset) {

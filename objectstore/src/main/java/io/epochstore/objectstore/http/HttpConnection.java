@@ -37,6 +37,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final RequestWriter.@Nullable DirectSocket directSocket;
     private final AtomicBoolean idle = new AtomicBoolean();
     private @Nullable Exchange exchange;
+    private int remainingStallCount;
+
+    /** The whole request was sent, and its response did not follow in time. */
+    static final class ResponseTimeoutException extends SocketTimeoutException {
+        private static final long serialVersionUID = 1;
+
+        ResponseTimeoutException(String message) {
+            super(message);
+        }
+    }
 
     private HttpConnection(Channel channel, Clock clock, Duration stallTimeout, IdleStateHandler timeouts) {
         this.channel = channel;
@@ -62,23 +72,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         return connection;
     }
 
-    /** Starts an exchange. The caller keeps its reference to {@code body} until the result completes. */
-    CompletableFuture<FullHttpResponse> send(RequestHead head, ByteBuf body) {
+    /**
+     * Starts an exchange. The caller keeps its reference to {@code body} until the result completes.
+     *
+     * @param maxStallCount the response timeout, as a multiple of the stall timeout
+     */
+    CompletableFuture<FullHttpResponse> send(RequestHead head, ByteBuf body, int maxStallCount) {
         var response = new CompletableFuture<FullHttpResponse>();
         if (channel.eventLoop().inEventLoop()) {
             // The caller has just assembled the body, so the kernel copies it from the processor's cache.
-            startExchange(head, body, response);
+            startExchange(head, body, maxStallCount, response);
             return response;
         }
         try {
-            channel.eventLoop().execute(() -> startExchange(head, body, response));
+            channel.eventLoop().execute(() -> startExchange(head, body, maxStallCount, response));
         } catch (RejectedExecutionException shutDown) {
             response.completeExceptionally(shutDown);
         }
         return response;
     }
 
-    private void startExchange(RequestHead head, ByteBuf body, CompletableFuture<FullHttpResponse> response) {
+    private void startExchange(
+            RequestHead head, ByteBuf body, int maxStallCount, CompletableFuture<FullHttpResponse> response) {
+        remainingStallCount = maxStallCount;
         var writer = new RequestWriter(channel, body, directSocket);
         exchange = new Exchange(writer, new ResponseAssembler(channel.alloc()), response);
         if (channel.isActive()) {
@@ -134,7 +150,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (!(event instanceof IdleStateEvent timeout)) {
             context.fireUserEventTriggered(event);
         } else if (timeout.state() == IdleState.ALL_IDLE && exchange != null) {
-            fail(new SocketTimeoutException("no progress for " + stallTimeout.toMillis() + " ms"));
+            String message = "no progress for at least " + stallTimeout.toMillis() + " ms";
+            if (!exchange.writer().isComplete()) {
+                fail(new SocketTimeoutException(message));
+            } else if (--remainingStallCount == 0) {
+                fail(new ResponseTimeoutException(message));
+            }
         } else if (timeout.state() == IdleState.READER_IDLE && tryAcquire()) {
             close();
         }

@@ -1,5 +1,9 @@
 package io.epochstore.objectstore.http;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBuf;
@@ -32,11 +36,18 @@ import org.jspecify.annotations.Nullable;
  * <p>The AWS SDK's asynchronous client takes over five times the CPU time for a small request (journal/s3-transport.md).
  */
 public final class HttpTransport implements AutoCloseable {
+    private static final int MAX_DELAYED_UPLOADS = 1024;
+
     private final Connector connector;
     private final Duration stallTimeout;
     private final Environment environment;
     private final EventLoopPool eventLoops;
     private final Map<EventLoop, ConnectionGroup> groups = new ConcurrentHashMap<>();
+
+    /** The response timeout of each upload that has timed out, as a multiple of the stall timeout. */
+    private final Cache<String, Integer> stallCountsByTarget =
+            CacheBuilder.newBuilder().maximumSize(MAX_DELAYED_UPLOADS).build();
+
     private final AtomicBoolean replacing = new AtomicBoolean();
     private final ChannelGroup channels =
             new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, /* stayClosed= */ true);
@@ -148,7 +159,7 @@ public final class HttpTransport implements AutoCloseable {
 
     private CompletableFuture<FullHttpResponse> sendOnConnection(
             ConnectionGroup group, HttpConnection connection, RequestHead head, ByteBuf body) {
-        return connection.send(connector.addressRequest(head), body).thenApply(response -> {
+        return sendWithResponseTimeout(connection, head, body).thenApply(response -> {
             if (body.isReadable() && response.status().code() >= 300) {
                 // A server that refuses an upload may close the connection without announcing it.
                 connection.close();
@@ -156,6 +167,24 @@ public final class HttpTransport implements AutoCloseable {
                 group.idleConnections().addFirst(connection);
             }
             return response;
+        });
+    }
+
+    /**
+     * A proxy that buffers an upload hides its progress. Each timeout therefore doubles the next one of the same target, up to
+     * the time of the slowest upload that does not stall.
+     */
+    private CompletableFuture<FullHttpResponse> sendWithResponseTimeout(
+            HttpConnection connection, RequestHead head, ByteBuf body) {
+        int sliceCount = Math.ceilDiv(body.readableBytes(), RequestWriter.SLICE_BYTES);
+        if (sliceCount <= 1) {
+            return connection.send(connector.addressRequest(head), body, 1);
+        }
+        int stallCount = requireNonNullElse(stallCountsByTarget.getIfPresent(head.target()), 1);
+        return connection.send(connector.addressRequest(head), body, stallCount).whenComplete((_, failure) -> {
+            if (failure instanceof HttpConnection.ResponseTimeoutException) {
+                stallCountsByTarget.asMap().merge(head.target(), Math.min(2 * stallCount, sliceCount), Math::max);
+            }
         });
     }
 

@@ -23,7 +23,7 @@ final class RequestWriter {
     private static final int WINDOW_BYTES = 2 * 1024 * 1024;
 
     /** The unit in which the stall timeout sees progress, and in which TLS encrypts. */
-    private static final int SLICE_BYTES = 128 * 1024;
+    static final int SLICE_BYTES = 128 * 1024;
 
     private final Channel channel;
     private final ByteBuf body;

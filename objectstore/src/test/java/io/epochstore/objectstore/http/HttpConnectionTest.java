@@ -40,7 +40,10 @@ class HttpConnectionTest {
                 pendingWrites.add(promise);
             }
         });
-        response = connection.send(new RequestHead(HttpMethod.PUT, "/", ""), Unpooled.wrappedBuffer(new byte[1 << 20]));
+        response = connection.send(
+                new RequestHead(HttpMethod.PUT, "/", ""),
+                Unpooled.wrappedBuffer(new byte[1 << 20]),
+                /* maxStallCount= */ 1);
         channel.runPendingTasks();
     }
 

@@ -2,6 +2,7 @@ package io.epochstore.objectstore.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -129,6 +131,28 @@ class HttpTransportTest {
                     .isThrownBy(() -> assertEcho("/fixed", length))
                     .withMessageContaining("no progress");
         }
+    }
+
+    @Test
+    void repeatedUploadOutlastsABufferingProxy() throws IOException {
+        Duration stallTimeout = Duration.ofMillis(200);
+        startEchoServer(HttpServer.create());
+        server.createContext("/buffered", exchange -> {
+            byte[] bytes = exchange.getRequestBody().readAllBytes();
+            Thread.startVirtualThread(() -> {
+                try (exchange) {
+                    Thread.sleep(stallTimeout.multipliedBy(5));
+                    exchange.sendResponseHeaders(200, bytes.length);
+                    exchange.getResponseBody().write(bytes);
+                } catch (IOException | InterruptedException timedOut) {
+                    // The client has closed the connection.
+                }
+            });
+        });
+        connect("http://127.0.0.1:" + server.getAddress().getPort(), stallTimeout);
+
+        assertThat(IntStream.range(0, 10))
+                .anySatisfy(_ -> assertThatNoException().isThrownBy(() -> assertEcho("/buffered", 4 << 20)));
     }
 
     @Test

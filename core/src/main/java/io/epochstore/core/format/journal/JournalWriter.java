@@ -32,6 +32,7 @@ public final class JournalWriter {
     // Confined to the executor.
     private final List<Submission> queued = new ArrayList<>();
     private boolean writing;
+    private CompletableFuture<JournalState> latestRecord;
     private @Nullable CompletableFuture<JournalState> stopped;
     private @Nullable Throwable failure;
 
@@ -41,6 +42,7 @@ public final class JournalWriter {
         this.environment = environment;
         this.executor = environment.scheduler().newSerialExecutor();
         this.firstVersion = state;
+        this.latestRecord = CompletableFuture.completedFuture(state);
         this.state = state;
     }
 
@@ -63,6 +65,11 @@ public final class JournalWriter {
         List<JournalEdit> edits = new ArrayList<>(InheritedChunks.buildEdits(firstVersion));
         edits.addFirst(new JournalEdit.ConfirmClaim(attemptId, state.placement()));
         return submit(edits);
+    }
+
+    /** Returns a future that completes once the record in flight, if any, has committed. */
+    public CompletableFuture<JournalState> whenIssuedRecordCommitted() {
+        return CompletableFuture.allOf().thenComposeAsync(_ -> latestRecord, executor);
     }
 
     /**
@@ -113,6 +120,7 @@ public final class JournalWriter {
             return;
         }
         writing = true;
+        latestRecord = batch.getFirst().result();
         Futures.addCallback(
                 environment.scheduler().fork("journal-write", () -> writeRecord(batch)),
                 newState -> executor.execute(() -> completeBatch(batch, newState)),

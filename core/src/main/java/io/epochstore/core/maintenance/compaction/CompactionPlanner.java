@@ -63,11 +63,18 @@ record CompactionPlanner(MetadataView rows, DamageRegistry damage, CompactionSet
     /** Returns a job for each extent in a log chunk that may have been restored. Rewriting them all releases the chunk. */
     List<CompactionJob> planLogExtentJobs(Mode mode) {
         return rows.scanDamagedExtents()
-                .limit(MAX_SCANNED_EXTENTS)
                 .flatMap(entry -> rows.findExtent(entry.segmentId(), entry.startOffset()).stream())
+                .filter(extent -> mode == Mode.DUE || isRetained(extent))
+                .limit(MAX_SCANNED_EXTENTS)
                 .filter(extent -> !isExcluded(extent, mode))
                 .map(extent -> new CompactionJob(List.of(extent)))
                 .toList();
+    }
+
+    private boolean isRetained(ExtentRow extent) {
+        return rows.getSegment(extent.segmentId())
+                .filter(segment -> !segment.isDeleted() && segment.startOffset() < extent.getEndOffset())
+                .isPresent();
     }
 
     /** An operator's request tries a damaged extent again, and reports it. */

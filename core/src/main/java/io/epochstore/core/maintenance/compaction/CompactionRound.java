@@ -44,6 +44,7 @@ final class CompactionRound {
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
     private final Urgency urgency;
     private boolean hasStartedBatches;
+    private boolean hasLogExtents;
 
     /** Creates a round whose batches are published with {@code urgency}. */
     CompactionRound(
@@ -71,13 +72,20 @@ final class CompactionRound {
     /** Blocks until all batches are published, or await the next checkpoint. A failure of the store or its objects is only recorded. */
     void compactSegments(List<PackedSegment> segments) {
         // A failure is expected, and its record in the damage registry is how a new owner learns of these extents.
-        startJobs(runPlanner(planner -> planner.planLogExtentJobs(mode)), _ -> {});
+        List<CompactionJob> logExtentJobs = runPlanner(planner -> planner.planLogExtentJobs(mode));
+        hasLogExtents = !logExtentJobs.isEmpty();
+        startJobs(logExtentJobs, mode == Mode.ALL ? failure::set : _ -> {});
         for (List<PackedSegment> page : partitionIntoPages(segments)) {
             int earlierTaskCount = batchTasks.size();
             startJobs(planJobs(page), failure::set);
             awaitBatches(earlierTaskCount);
         }
         awaitBatches(batchTasks.size());
+    }
+
+    /** Returns whether the round found extents in log chunks, of which one round covers a limited number. */
+    boolean hasLogExtents() {
+        return hasLogExtents;
     }
 
     boolean hasStartedBatches() {

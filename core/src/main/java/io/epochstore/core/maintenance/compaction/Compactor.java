@@ -2,6 +2,7 @@ package io.epochstore.core.maintenance.compaction;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.PackKey;
@@ -95,13 +96,14 @@ public final class Compactor {
         // Fixed end offsets keep concurrent appends from prolonging the loop.
         Map<Long, Long> endOffsets =
                 segments.stream().collect(Collectors.toMap(PackedSegment::getSegmentId, PackedSegment::getEndOffset));
+        boolean hasLogExtents;
         do {
-            runRound(segments, Mode.ALL);
+            hasLogExtents = runRound(segments, Mode.ALL).hasLogExtents();
             endOffsets.keySet().removeAll(skippedSegmentIds);
             segments = scanPacks(Mode.ALL).stream()
                     .filter(segment -> segment.getStartOffset() < endOffsets.getOrDefault(segment.getSegmentId(), 0L))
                     .toList();
-        } while (!segments.isEmpty());
+        } while (hasLogExtents || !segments.isEmpty());
     }
 
     private Duration compactDueSegments() {
@@ -119,7 +121,8 @@ public final class Compactor {
     }
 
     /** Blocks until the round is durable. A failure is thrown last, so that it does not stop unaffected segments. */
-    private void runRound(List<PackedSegment> segments, Mode mode) {
+    @CanIgnoreReturnValue
+    private CompactionRound runRound(List<PackedSegment> segments, Mode mode) {
         // The first round does not know the skipped segments yet, and its epoch may end before the next checkpoint.
         reportOverdueBytes(isFirstRound ? 0 : sumOverdueBytes(segments, skippedSegmentIds));
         boolean isDeferred = !isFirstRound && mode == Mode.DUE && CompactionRound.isSmall(segments, settings);
@@ -142,6 +145,7 @@ public final class Compactor {
         }
         skippedSegmentIds = round.getSkippedSegmentIds();
         round.throwIfFailed();
+        return round;
     }
 
     private void measureBacklog(Set<Long> skippedIds) {

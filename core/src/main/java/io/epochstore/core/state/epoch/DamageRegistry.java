@@ -13,10 +13,12 @@ import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.layout.UnreadableRangeException;
 import io.epochstore.runtime.Clock;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +45,9 @@ public final class DamageRegistry {
     private final Clock clock;
     private final Map<String, Entry> objects = new LinkedHashMap<>();
     private final SetMultimap<String, DamagedRange> ranges = LinkedHashMultimap.create();
+
+    /** The objects of which a range was dropped for {@link #MAX_RANGES}, so that any of their bytes may be damaged. */
+    private final Set<String> keysWithDroppedRanges = new HashSet<>();
 
     private CompletableFuture<Void> nextFailure = new CompletableFuture<>();
 
@@ -97,10 +102,14 @@ public final class DamageRegistry {
             var object = new DamagedObject(key, String.valueOf(failure.getMessage()), metadata);
             objects.put(key, new Entry(object, failure, clock.nanoTime()));
         }
-        if (failure instanceof UnreadableRangeException range
-                && objects.containsKey(key)
-                && (ranges.size() < MAX_RANGES || !ranges.containsKey(key))) {
-            ranges.put(key, new DamagedRange(range.getSegmentId(), range.getStartOffset(), range.getEndOffset(), key));
+        if (failure instanceof UnreadableRangeException unreadable && objects.containsKey(key)) {
+            var range = new DamagedRange(
+                    unreadable.getSegmentId(), unreadable.getStartOffset(), unreadable.getEndOffset(), key);
+            if (ranges.size() < MAX_RANGES || !ranges.containsKey(key)) {
+                ranges.put(key, range);
+            } else if (!ranges.containsEntry(key, range)) {
+                keysWithDroppedRanges.add(key);
+            }
         }
         CompletableFuture<Void> added = nextFailure;
         nextFailure = new CompletableFuture<>();
@@ -114,6 +123,7 @@ public final class DamageRegistry {
     /** Removes {@code key}, unless it still has a range. */
     public synchronized void removeObject(String key) {
         if (!ranges.containsKey(key) && objects.remove(key) != null) {
+            keysWithDroppedRanges.remove(key);
             LOG.info("Container {}: the damaged object {} is readable again or no longer referenced", containerId, key);
         }
     }
@@ -133,6 +143,7 @@ public final class DamageRegistry {
         return entry != null
                 && (entry.failure().isMissing()
                         || entry.failure().isRefused()
+                        || keysWithDroppedRanges.contains(entry.object().key())
                         || ranges.get(entry.object().key()).stream()
                                 .anyMatch(range -> range.segmentId() == segmentId
                                         && range.startOffset() < endOffset

@@ -3,6 +3,8 @@ package io.epochstore.core.tools.fsck;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Phase;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
+import io.epochstore.core.tools.inspect.ContainerInspector;
+import io.epochstore.core.tools.inspect.IntentCheck;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -15,7 +17,9 @@ record ContainerCheck(CheckContext context, boolean findsLeaks, Consumer<List<Fs
             new TailCheck(context).verifyEnds();
             var systemCheck = new SystemChunkCheck(context);
             systemCheck.verifyLogPayloads();
-            if (!systemCheck.verifyTables() || !systemCheck.verifyEpochRecords()) {
+            boolean intact = systemCheck.verifyTables() && systemCheck.verifyEpochRecords();
+            verifyIntents();
+            if (!intact) {
                 return false;
             }
             verifyExtents(verifyRows());
@@ -29,10 +33,22 @@ record ContainerCheck(CheckContext context, boolean findsLeaks, Consumer<List<Fs
         return true;
     }
 
+    private void verifyIntents() {
+        ContainerInspector inspector = context.inspector();
+        var check = new IntentCheck(
+                inspector.getStore(),
+                context.environment().scheduler(),
+                inspector.getVersion().journal());
+        if (inspector.runQuery(check::findLoss).isPresent()) {
+            // A live owner may have committed these bytes since the recovery.
+            inspector.refreshVersion();
+            inspector.runQuery(check::findLoss).ifPresent(context.findings()::addDamage);
+        }
+    }
+
     /** Returns the segments that exist at the end of the live log. */
     private List<FsckReport.Segment> verifyRows() {
         Findings findings = context.findings();
-        new IntentCheck(context).verifyIntents();
         List<FsckReport.Segment> segments = new LogReplayCheck(context.inspector(), findings).replayLiveLog();
         new PackCheck(context).verifyPacks();
         new ScheduleCheck(context).verifySegments();

@@ -34,6 +34,14 @@ public final class ContainerInspector {
 
     /** One journal version, with exactly its tables and its live log. */
     public record Version(JournalState journal, MetadataView metadata, List<LiveChunk> liveLog) {
+        public static Version of(RecoveredState state, TableStore tables) {
+            JournalState journal = state.journal();
+            return new Version(
+                    journal,
+                    new MetadataView(journal.containerId(), tables.openView(journal.tables())),
+                    state.liveLog().stream().map(LiveChunk::new).toList());
+        }
+
         public boolean isLiveTable(String key) {
             return journal.tables().stream()
                     .anyMatch(table -> table.key().format().equals(key));
@@ -113,10 +121,6 @@ public final class ContainerInspector {
         // A container that has never had an owner is in epoch 0, which references nothing.
         RecoveredState state = recovered.orElseGet(() -> new RecoveredState(
                 new JournalState(store.containerId(), 0, 0, List.of(), List.of(), 0, List.of(), List.of()), List.of()));
-        return new Version(
-                state.journal(),
-                new MetadataView(
-                        store.containerId(), tables.openView(state.journal().tables())),
-                state.liveLog().stream().map(LiveChunk::new).toList());
+        return Version.of(state, tables);
     }
 }

@@ -1,0 +1,193 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.CONTAINER_ID;
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.UnreadableRangeException;
+import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.core.state.epoch.DamageRegistry;
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.simulator.StoreRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Work that cannot finish must be reported, and must not stop other work. */
+class BlockedContainerTest {
+    private static final BucketLayout LAYOUT = BucketLayout.of(3);
+    private static final int FAILED_BUCKET = 2;
+    private static final int CONTAINER_COUNT = 32;
+
+    /** Admits one takeover at a time. */
+    private static final ContainerConfig CONFIG = ContainerConfig.DEFAULT.withMemory(new MemorySettings(
+            1 << 30, 1 << 28, 1 << 24, 1 << 24, 1 << 24, 1 << 20, 1 << 20, 1 << 24, /* takeoverBytes= */ 200_000));
+
+    /** Takes all containers over during a bucket outage, and returns their states by whether they use that bucket. */
+    private static ListMultimap<Boolean, ContainerStatus.State> takeOverDuringOutage(TestCluster cluster) {
+        SimulatedBuckets buckets = cluster.useBuckets(3, 0);
+        cluster.containerCount = CONTAINER_COUNT;
+        List<TakeoverHint> hints = new ArrayList<>();
+        List<Boolean> usesBucket = new ArrayList<>();
+        for (int containerId = 0; containerId < CONTAINER_COUNT; containerId++) {
+            Container owner = cluster.createContainer("a", containerId);
+            cluster.await(owner.open(TakeoverHint.NONE));
+            cluster.createSegment(owner, "truck");
+            hints.add(owner.getStatus().hint());
+            owner.close();
+            usesBucket.add(Stream.concat(
+                            cluster.findKeys(ChunkKey.formatContainerPrefix(containerId)).stream(),
+                            Stream.of(new EpochKey(containerId, 2).format()))
+                    .anyMatch(key -> LAYOUT.locate(key) == FAILED_BUCKET));
+        }
+        List<Container> successors = IntStream.range(0, CONTAINER_COUNT)
+                .mapToObj(containerId -> cluster.createContainer("b", containerId))
+                .toList();
+        cluster.sleepMillis(1000);
+        buckets.loseBucket(FAILED_BUCKET);
+        cluster.injectFault(request -> LAYOUT.locate(request.key()) == FAILED_BUCKET, TestCluster.TRANSIENT_FAILURE);
+        for (int containerId = 0; containerId < CONTAINER_COUNT; containerId++) {
+            var _ = successors.get(containerId).open(hints.get(containerId));
+        }
+        cluster.sleepMillis(90_000);
+        ListMultimap<Boolean, ContainerStatus.State> states = ArrayListMultimap.create();
+        Streams.forEachPair(
+                usesBucket.stream(),
+                successors.stream().map(successor -> successor.getStatus().state()),
+                states::put);
+        return states;
+    }
+
+    @Test
+    void bucketOutageStopsNoTakeoverOfAContainerInOtherBuckets() {
+        runScenario(
+                CONFIG,
+                2,
+                cluster -> assertThat(takeOverDuringOutage(cluster).get(false))
+                        .containsOnly(ContainerStatus.State.SERVING));
+    }
+
+    @Test
+    void bucketOutageStopsNoTakeoverOfAContainerInThatBucket() {
+        runScenario(CONFIG, 1, cluster -> {
+            List<ContainerStatus.State> states = takeOverDuringOutage(cluster).get(true);
+            KnownBug.expectFailure(
+                    "bug-bucket-outage-stops-takeovers",
+                    () -> assertThat(states).containsOnly(ContainerStatus.State.SERVING));
+        });
+    }
+
+    @Test
+    void inheritedLogsThatCannotCheckpointStopNoOtherTakeover() {
+        runScenario(CONFIG, 1, cluster -> {
+            CompletableFuture<Void> release = cluster.holdCreates("b", "/pack/");
+            for (int containerId = 0; containerId < CONTAINER_ID; containerId++) {
+                Container owner = cluster.createContainer("a", containerId);
+                cluster.await(owner.open(TakeoverHint.NONE));
+                TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+                LongStream.rangeClosed(1, 5000)
+                        .mapToObj(sequence -> cluster.startAppend(owner, writer.newAppend(sequence, "x")))
+                        .toList()
+                        .forEach(cluster::await);
+                owner.close();
+                var _ = cluster.createContainer("b", containerId).open(TakeoverHint.NONE);
+            }
+            cluster.sleepMillis(5000);
+            CompletableFuture<ContainerStatus> opened =
+                    cluster.createContainer("b", CONTAINER_ID).open(TakeoverHint.NONE);
+            cluster.sleepMillis(60_000);
+
+            KnownBug.expectFailure(
+                    "bug-takeover-waits-for-memory", () -> assertThat(opened).isCompleted());
+            release.complete(null);
+        });
+    }
+
+    @Test
+    void ownerServesWhileAJournalRecordDelaysItsRenewal() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(2, 0);
+            Container owner = cluster.openContainer("a");
+            TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+            CompletableFuture<Void> release = cluster.holdCreates("a", "/E1/journal/");
+            cluster.sleepMillis(20_000);
+            buckets.addChunkBucket();
+            cluster.sleepMillis(10_000);
+
+            cluster.append(owner, writer.newAppend(1, "served"));
+            assertThat(cluster.readAll(owner, writer)).isEqualTo("served");
+
+            release.complete(null);
+            cluster.sleepMillis(20_000);
+            assertThat(owner.getStatus().epoch()).isGreaterThan(1);
+        });
+    }
+
+    @Test
+    void stalledRenewalIsReportedAsAWait() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(2, 0);
+            Container owner = cluster.openContainer("a");
+            var _ = cluster.holdCreates("a", "/epoch/");
+            buckets.addChunkBucket();
+            cluster.sleepMillis(10_000);
+
+            assertThat(owner.getStatus().commitPending()).isTrue();
+        });
+    }
+
+    @Test
+    void deniedDeletionFailsARequestedCollectionPermanently() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("a");
+            cluster.createSegment(owner, "truck");
+            cluster.injectFault(request -> request.operation() == StoreRequest.Operation.DELETE, TestCluster.REJECTION);
+
+            cluster.assertFailure(ErrorCode.INTERNAL, owner.collectNow());
+        });
+    }
+
+    @Test
+    void requestedCompactionFailsWhileBytesRemainInALogChunk() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            cluster.append(first, cluster.createSegment(first, "truck").newAppend(1, "payload"));
+            first.close();
+            byte[] chunk = requireNonNull(cluster.getObjects().get("c3/E1/log/O2"));
+            chunk[chunk.length - 1] ^= 1;
+
+            cluster.assertFailure(
+                    ErrorCode.DATA_CORRUPTED, cluster.openContainer("b").compactNow());
+        });
+    }
+
+    @Test
+    void compactionAvoidsTheDamagedRangesThatTheRegistryDrops() {
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            var damage = new DamageRegistry(CONTAINER_ID, cluster.environment.clock());
+            var pack = new PackKey(CONTAINER_ID, 1, 0);
+            LongStream.range(0, 1500)
+                    .forEach(segmentId -> damage.addFailure(new UnreadableRangeException(
+                            new CorruptObjectException(pack, "CRC32C mismatch"), segmentId, 0, 1)));
+
+            assertThat(LongStream.range(0, 1500)).allMatch(segmentId -> damage.overlapsDamage(pack, segmentId, 0, 1));
+        });
+    }
+}
