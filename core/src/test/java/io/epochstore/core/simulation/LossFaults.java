@@ -2,10 +2,14 @@ package io.epochstore.core.simulation;
 
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.recovery.LossProof;
 import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.StoreRequest;
@@ -14,10 +18,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
- * In half of the runs, makes the store lose one journal object of an epoch, its last log chunk, or the whole epoch. Half of the
- * other runs have {@link LogLossFaults}.
+ * In half of the runs, makes the store lose one journal object of an epoch, its last log chunk, a run of earlier ones, or the
+ * whole epoch. Half of the other runs have {@link LogLossFaults}.
  */
 final class LossFaults {
     private static final int STEPS_PER_RESTORE = 40;
@@ -27,11 +32,14 @@ final class LossFaults {
     private final SimulatedCluster cluster;
     private final RandomChoices choices;
     private final int stepsPerLoss;
+    private final boolean losesRuns;
     private final Set<EpochKey> affectedEpochs = new HashSet<>();
     private final Optional<LogLossFaults> logLosses;
     private boolean enabled;
 
     LossFaults(RunContext run, ReadFaults readFaults) {
+        // One wrong 404 could hide the only slot that proves the loss of a run.
+        losesRuns = !readFaults.isEnabled();
         this.run = run;
         cluster = run.cluster();
         choices = run.choices();
@@ -63,6 +71,7 @@ final class LossFaults {
             loseOncePerEpoch(
                     owner,
                     position -> (choices.drawOneIn(2) && tryLoseTail(owner, position))
+                            || (losesRuns && choices.drawOneIn(2) && tryLoseRun(owner, position))
                             || tryLoseJournalSlot(
                                     owner, position, choices.random().nextInt(-3, 2)));
         }
@@ -114,14 +123,50 @@ final class LossFaults {
         return true;
     }
 
-    /** A contender that has already started would lack the evidence, so there must be none. */
-    private boolean tryLoseTail(Instance owner, TakeoverHint position) {
+    /** A contender that has already started would have another hint, so there must be none before a loss in the log. */
+    private boolean hasContender(Instance owner, TakeoverHint position) {
         int containerId = owner.containerId();
-        if (position.epoch() != cluster.getLatestEpoch(containerId)
+        return position.epoch() != cluster.getLatestEpoch(containerId)
                 || cluster.getSecondClaimants().wasClaimSent(containerId, position.epoch() + 1)
                 || cluster.getLostObjects().findEvidence(containerId).isPresent()
                 || cluster.getLiveInstances().stream()
-                        .anyMatch(other -> other.containerId() == containerId && !other.equals(owner))) {
+                        .anyMatch(other -> other.containerId() == containerId && !other.equals(owner));
+    }
+
+    /** Loses the log slots below the last committed one, as many as a takeover probes. No takeover then gets a hint. */
+    private boolean tryLoseRun(Instance owner, TakeoverHint position) {
+        int containerId = owner.containerId();
+        long survivorOffset = position.logOffset() - 1;
+        long firstOffset = Math.max(0, survivorOffset - Format.LOG_WINDOW);
+        JournalState epoch =
+                cluster.findFirstVersion(containerId, position.epoch()).orElse(null);
+        if (epoch == null || firstOffset >= survivorOffset || hasContender(owner, position)) {
+            return false;
+        }
+        var store = new ContainerStore(run.store().getBackingStore(), SimulatedCluster.CLUSTER_ID, containerId);
+        boolean proven = epoch.listLogCopies(survivorOffset).stream()
+                .anyMatch(copy -> LossProof.find(
+                                copy.withOffset(survivorOffset - 1), copy, LossProof.readSlot(store, copy))
+                        .isPresent());
+        List<String> runKeys = LongStream.range(firstOffset, survivorOffset)
+                .mapToObj(epoch::listLogCopies)
+                .flatMap(copies -> copies.stream().map(LogKey::format))
+                .toList();
+        List<String> keys = findStoredKeys(runKeys::contains);
+        if (!proven || keys.isEmpty()) {
+            return false;
+        }
+        run.history().getRarePaths().add(RarePath.RUN_OF_LOG_SLOTS_LOST);
+        // An error names a slot by its first copy, which may never have been written.
+        runKeys.forEach(key -> run.history().addEvent(new History.ObjectLost(key)));
+        cluster.restartNode(owner.node());
+        cluster.getLostObjects().loseTail(containerId, TakeoverHint.NONE, keys);
+        return true;
+    }
+
+    private boolean tryLoseTail(Instance owner, TakeoverHint position) {
+        int containerId = owner.containerId();
+        if (hasContender(owner, position)) {
             return false;
         }
         boolean wholeEpoch = position.logOffset() == 0 || choices.drawOneIn(3);

@@ -30,7 +30,7 @@ final class LostObjects {
     private final Map<SystemChunkKey, byte[]> seals = new LinkedHashMap<>();
     private final Map<Integer, LostTail> tailsByContainer = new TreeMap<>();
 
-    /** The newest objects of a container, whose loss only {@code evidence} shows. */
+    /** The newest objects of a container, whose loss only {@code evidence} shows, or else a later slot. */
     private record LostTail(TakeoverHint evidence, Map<String, byte[]> objects) {}
 
     LostObjects(InMemoryObjectStore store, History history) {
