@@ -9,6 +9,8 @@
 **Fix.** A takeover whose blocking request has waited 1 s for an unreachable bucket is abandoned, which is as safe as a crash, and starts again when the bucket answers.
 Log reads are not counted, since they may be those of a minority; a takeover that waits only for an inherited log keeps its admission.
 
+**Failed attempt.** The first version also counted the recheck of a damaged log copy, and then waited forever for a lost log bucket. The container simulation found that.
+
 **Cost.** The abandoned reads are repeated.
 
-**Test.** `BlockedContainerTest.bucketOutageStopsNoTakeoverOfAContainerInOtherBuckets`.
+**Tests.** `BlockedContainerTest.bucketOutageStopsNoTakeoverOfAContainerInOtherBuckets` and `lostLogBucketSuspendsNoTakeover`.

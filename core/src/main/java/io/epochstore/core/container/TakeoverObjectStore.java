@@ -1,6 +1,7 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
@@ -33,12 +34,13 @@ final class TakeoverObjectStore extends ForwardingObjectStore {
         this.clock = clock;
     }
 
-    /** Returns an unreachable bucket for which a request waits. */
+    /** Returns an unreachable chunk bucket for which a request waits. A log bucket may never return, and the others may suffice. */
     Optional<Integer> findBlockingBucket() {
         return requests.stream()
                 .filter(request -> clock.nanoTime() - request.startNanos() >= MIN_BLOCKED_DURATION.toNanos())
                 .map(Request::bucket)
-                .filter(bucket -> !buckets.isReachable(bucket))
+                .filter(bucket ->
+                        buckets.getRecord().getRole(bucket) == BucketRecord.Role.CHUNK && !buckets.isReachable(bucket))
                 .findFirst();
     }
 

@@ -12,15 +12,19 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.UnreadableRangeException;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.state.epoch.DamageRegistry;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +95,29 @@ class BlockedContainerTest {
             KnownBug.expectFailure(
                     "bug-bucket-outage-stops-takeovers",
                     () -> assertThat(states).containsOnly(ContainerStatus.State.SERVING));
+        });
+    }
+
+    @Test
+    void lostLogBucketSuspendsNoTakeover() {
+        runScenario(CONFIG, 1, cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            ObjectStore objects = cluster.store.connect("a", cluster.environment, cluster.allocator);
+            BucketDirectory directory = buckets.openDirectory(objects, cluster.environment);
+            var takeoverObjects = new TakeoverObjectStore(objects, directory, cluster.environment.clock());
+            String key = new LogKey(CONTAINER_ID, 1, 0, FAILED_BUCKET).format();
+            var release = new CompletableFuture<Void>();
+            cluster.sleepMillis(1000);
+            buckets.loseBucket(FAILED_BUCKET);
+            cluster.injectFault(request -> request.key().equals(key), new StoreFault.Hold(release));
+            CompletableFuture<Boolean> read =
+                    cluster.environment.scheduler().fork("recheck", () -> takeoverObjects.exists(key));
+            cluster.sleepMillis(60_000);
+
+            assertThat(directory.isReachable(FAILED_BUCKET)).isFalse();
+            assertThat(takeoverObjects.findBlockingBucket()).isEmpty();
+            release.complete(null);
+            cluster.await(read);
         });
     }
 
