@@ -24,6 +24,7 @@ import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RoutingTable;
 import io.epochstore.server.identity.IdentityGuard;
+import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.metrics.NodeMetrics;
 import io.epochstore.server.monitoring.MonitoredNode;
@@ -37,6 +38,11 @@ import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.forward.CallForwarder;
 import io.epochstore.server.storehealth.StoreMonitor;
 import io.grpc.BindableService;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
@@ -108,7 +114,7 @@ public final class NodeAssembly {
         this.adminService = new AdminService(
                 clusterId, statusUrl, context, host, storeMonitor, router, retentionPause, retentionBarrier, identity);
         var peerService = new PeerService(host, adminService, coordinator, identity, retentionBarrier, scheduler);
-        this.routingService = new RoutingService(clusterId, coordinator, routingTable);
+        this.routingService = new RoutingService(clusterId, coordinator, routingTable, clientActivity);
         var forwarder = new CallForwarder(
                 clusterId,
                 self.getNodeId(),
@@ -123,7 +129,8 @@ public final class NodeAssembly {
                 clientActivity::recordDirectAppend);
         this.frameMethods = segmentService.getFrameMethods();
         this.services = List.of(
-                forwarder.enableForwarding(segmentService),
+                forwarder.enableForwarding(
+                        () -> ServerInterceptors.intercept(segmentService, new DirectCallRecorder(clientActivity))),
                 forwarder.enableForwarding(adminService),
                 routingService,
                 peerService);
@@ -134,7 +141,6 @@ public final class NodeAssembly {
                 new HeartbeatPublisher(storeMonitor, host, clientActivity, peerService, routingService),
                 platform.agentEnvironment());
         routingTable.addListener(routingService::publishUpdate);
-        routingService.addReportListener((member, _) -> clientActivity.recordReport(member));
         host.addStateListener(agent::requestHeartbeat);
     }
 
@@ -232,6 +238,17 @@ public final class NodeAssembly {
     private boolean isAccepting(ClusterView view) {
         return view.getLiveMembers().stream()
                 .anyMatch(entry -> entry.getMember().equals(context.self()) && !entry.getDraining());
+    }
+
+    private record DirectCallRecorder(ClientActivity clients) implements ServerInterceptor {
+        @Override
+        public <Q, R> ServerCall.Listener<Q> interceptCall(
+                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            if (!AccessInterceptor.getCallAccess().forwarded()) {
+                clients.recordDirectCall();
+            }
+            return next.startCall(call, headers);
+        }
     }
 
     /** Sends the node's heartbeats to its monitors and to its clients. */

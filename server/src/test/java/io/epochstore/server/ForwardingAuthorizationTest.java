@@ -14,6 +14,8 @@ import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
 import io.epochstore.protocol.v1.ListSegmentsRequest;
 import io.epochstore.protocol.v1.ListSegmentsResponse;
+import io.epochstore.protocol.v1.PingRequest;
+import io.epochstore.protocol.v1.PingResponse;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SealSegmentRequest;
@@ -21,6 +23,7 @@ import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.server.listener.AccessInterceptor;
+import io.epochstore.server.listener.CallAccess;
 import io.epochstore.server.listener.ListenerLimits;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.forward.CallForwarder;
@@ -44,19 +47,25 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two TLS listeners with different grants. Only the relay knows the client's token. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ForwardingAuthorizationTest {
     private static final String TOKEN = "secret";
     private static final String BEARER = "Bearer " + TOKEN;
+    private static final TokenDigest TOKEN_DIGEST =
+            new TokenDigest("app", Hashing.sha256().hashString(TOKEN, UTF_8));
 
+    private final List<CallAccess> pingAccesses = new CopyOnWriteArrayList<>();
     private volatile Assignment assignment = Assignment.getDefaultInstance();
     private TlsIdentity identity;
     private TestListener owner;
@@ -78,8 +87,8 @@ class ForwardingAuthorizationTest {
                 Files.writeString(directory.resolve("ca.pem"), authority.getCertificatePEM()));
         owner = startListener(
                 "owner", List.of(), "app read a/", "app read b/1/", "app read c/", "app admin d/", "node admin");
-        var token = new TokenDigest("app", Hashing.sha256().hashString(TOKEN, UTF_8));
-        relay = startListener("relay", List.of(token), "app read a/ü,1", "app read b/", "app read e/", "app write e/");
+        relay = startListener(
+                "relay", List.of(TOKEN_DIGEST), "app read a/ü,1", "app read b/", "app read e/", "app write e/");
         Assignment.Builder members = Assignment.newBuilder();
         for (String nodeId : List.of("owner", "departed")) {
             members.addMembersBuilder().getMemberBuilder().setNodeId(nodeId).setPeerAddress(owner.getAddress());
@@ -113,6 +122,19 @@ class ForwardingAuthorizationTest {
     @Test
     void ownerAppliesTheIntersectionOfBothScopes() throws Exception {
         assertThat(fetchScope(BEARER, "owner")).containsExactlyInAnyOrder("a/ü,1", "b/1/");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"app read, false", "app write, false", "app admin a/, false", "app admin, true"})
+    void onlyAdminWithoutPrefixIsClusterAdmin(String grant, boolean expected) throws Exception {
+        try (TestListener listener = startListener("single", List.of(TOKEN_DIGEST), grant)) {
+            channel.shutdownNow();
+            channel = openChannel(listener.getAddress(), TlsChannelCredentials.newBuilder());
+            createStub(BEARER, "single").ping(PingRequest.getDefaultInstance());
+            channel.shutdownNow();
+        }
+
+        assertThat(pingAccesses).map(CallAccess::clusterAdmin).containsExactly(expected);
     }
 
     @Test
@@ -218,7 +240,13 @@ class ForwardingAuthorizationTest {
     }
 
     /** Lists the prefixes of the caller's scope, and serves an unbounded read. */
-    private static final class MockService extends SegmentServiceGrpc.SegmentServiceImplBase {
+    private final class MockService extends SegmentServiceGrpc.SegmentServiceImplBase {
+        @Override
+        public void ping(PingRequest request, StreamObserver<PingResponse> responses) {
+            pingAccesses.add(AccessInterceptor.getCallAccess());
+            Calls.completeCall(responses, PingResponse.getDefaultInstance());
+        }
+
         @Override
         public void listSegments(ListSegmentsRequest request, StreamObserver<ListSegmentsResponse> responses) {
             ListSegmentsResponse.Builder page = ListSegmentsResponse.newBuilder();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Exclusion;
+import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.heartbeat.PeerHealth;
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
@@ -34,11 +36,13 @@ final class LiveMembers {
     private final Observation cluster;
     private final MembershipPolicy membership;
     private final Map<Long, MemberEntry.Builder> entries = new LinkedHashMap<>();
-    private final Set<Long> reportedMembers = new HashSet<>();
     private final Set<Long> suspects = new HashSet<>();
 
     /** The members that lack a token or a grant that another has. */
     private final Set<Long> refusingMembers;
+
+    /** The members that clients report, if the cluster's own observations agree. See {@link #selectReportedMembers}. */
+    private final Set<Long> reportedMembers;
 
     private final Set<Long> impairedMembers;
 
@@ -52,13 +56,13 @@ final class LiveMembers {
         for (MemberEntry.Builder entry : next.getMembersBuilderList()) {
             if (entry.getLive()) {
                 entries.put(entry.getMember().getIncarnation(), entry);
-                reportedMembers.addAll(cluster.getHealth(entry).heartbeat().getReportedMembersList());
             }
         }
         var credentials = new BitSet();
         entries.keySet().forEach(member -> credentials.or(getCredentials(member)));
         this.refusingMembers = selectMembers(member ->
                 cluster.getHealth(member).isAlive() && !getCredentials(member).equals(credentials));
+        this.reportedMembers = selectReportedMembers();
         this.impairedMembers = selectMembers(this::isImpaired);
         this.activeMembers = selectMembers(member -> receivesAppends(member) && !isImpaired(member));
     }
@@ -129,12 +133,12 @@ final class LiveMembers {
                     entry.clearExclusion();
                 }
             } else if (isUnusable(member)) {
-                recordFault(member, Exclusion.UNUSABLE);
+                recordFault(member, Exclusion.UNUSABLE, /* reached= */ false);
             } else if (saturated.contains(member)
                     && !overloaded
                     && (double) getLoad(member) < MAX_SLOW_LOAD_RATIO * meanLoad
                     && isFaultLocal(member)) {
-                recordFault(member, Exclusion.SLOW);
+                recordFault(member, Exclusion.SLOW, /* reached= */ false);
             }
         });
     }
@@ -144,18 +148,39 @@ final class LiveMembers {
         suspects.add(member);
     }
 
-    /** Excludes {@code member}, if it is live. If only some clients cannot use it, it keeps its containers. */
-    void recordFault(long member, Exclusion fault) {
+    /** Excludes {@code member}, if it is live. If some clients use it or have {@code reached} it, it keeps its containers. */
+    void recordFault(long member, Exclusion fault, boolean reached) {
         if (!entries.containsKey(member) || isExcluded(member)) {
             return;
         }
-        if (fault == Exclusion.UNUSABLE && receivesAppends(member)) {
+        if (fault == Exclusion.UNUSABLE && (reached || receivesAppends(member))) {
             getState(member).recordFault(fault, cluster.nowNanos());
         } else if (!selectMembers(
                         other -> other != member && getAvailability(other).isDestination())
                 .isEmpty()) {
             getEntry(member).setExclusion(fault);
         }
+    }
+
+    /**
+     * A report may be wrong, and its sender can have its calls forwarded. So it counts only if forwarding may fail too,
+     * because a monitor has lost the member or the member lacks a credential, or if its sender could also drain the member
+     * and no client reaches that.
+     */
+    private Set<Long> selectReportedMembers() {
+        Set<Long> reported = collectMembers(Heartbeat::getReportedMembersList);
+        Set<Long> adminReported = collectMembers(Heartbeat::getAdminReportedMembersList);
+        Set<Long> lost = collectMembers(Heartbeat::getLostPeersList);
+        return selectMembers(
+                member -> (reported.contains(member) && (lost.contains(member) || refusingMembers.contains(member)))
+                        || (adminReported.contains(member)
+                                && !cluster.getHealth(member).heartbeat().getReceivesCalls()));
+    }
+
+    private Set<Long> collectMembers(Function<Heartbeat, List<Long>> field) {
+        return entries.keySet().stream()
+                .flatMap(member -> field.apply(cluster.getHealth(member).heartbeat()).stream())
+                .collect(Collectors.toSet());
     }
 
     /** A report about a starting process may concern its predecessor, and one during damping may be due to congestion. */

@@ -32,9 +32,11 @@ final class ProgressPolicy {
     /**
      * @param suspect the previous owner, or {@code NO_MEMBER} once the next owner has stalled too
      * @param needsAppend whether only a committed append is progress, since the suspect had opened the container too
+     * @param suspectReached whether clients called the suspect while its appends had stopped, so that they may just have paused
      * @param idleTimeout ends a trial in which no append arrives
      */
-    private record Trial(long suspect, Exclusion fault, boolean needsAppend, Timer idleTimeout) {}
+    private record Trial(
+            long suspect, Exclusion fault, boolean needsAppend, boolean suspectReached, Timer idleTimeout) {}
 
     ProgressPolicy(IntFunction<AppendArrivals> arrivals) {
         this.arrivals = arrivals;
@@ -66,7 +68,7 @@ final class ProgressPolicy {
             // trial.
             return owner == trial.suspect() || trial.fault() != Exclusion.STALLED
                     ? Optional.empty()
-                    : Optional.of(new Trial(NO_MEMBER, trial.fault(), true, new Timer()));
+                    : Optional.of(new Trial(NO_MEMBER, trial.fault(), true, false, new Timer()));
         }
         if (report.getState() == HostedContainer.State.FAILED && report.getWaitMillis() == 0) {
             return Optional.empty(); // The container is damaged.
@@ -77,7 +79,7 @@ final class ProgressPolicy {
             return Optional.of(trial);
         }
         if (owner != trial.suspect() && (report.getAppendCount() > 0 || !trial.needsAppend())) {
-            members.recordFault(trial.suspect(), trial.fault());
+            members.recordFault(trial.suspect(), trial.fault(), trial.suspectReached());
             return Optional.empty();
         }
         return Optional.of(trial).filter(_ -> !trial.idleTimeout().pollExpired(AppendArrivals.STOP_TIMEOUT, nowNanos));
@@ -110,7 +112,8 @@ final class ProgressPolicy {
                 entry.clearTarget();
             }
             boolean serving = report.getState() == HostedContainer.State.SERVING;
-            trialsByContainer.put(report.getContainerId(), new Trial(member, Exclusion.STALLED, serving, new Timer()));
+            trialsByContainer.put(
+                    report.getContainerId(), new Trial(member, Exclusion.STALLED, serving, false, new Timer()));
         }
     }
 
@@ -144,7 +147,13 @@ final class ProgressPolicy {
                                     .setTarget(target)
                                     .setPinned(false);
                             trialsByContainer.put(
-                                    containerId, new Trial(member, Exclusion.UNUSABLE, true, new Timer()));
+                                    containerId,
+                                    new Trial(
+                                            member,
+                                            Exclusion.UNUSABLE,
+                                            true,
+                                            heartbeat.getReceivesCalls(),
+                                            new Timer()));
                         }));
     }
 

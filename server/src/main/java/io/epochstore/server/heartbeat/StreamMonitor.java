@@ -153,7 +153,8 @@ final class StreamMonitor {
         Heartbeat.Builder states = heartbeat.toBuilder()
                 .clearSequence()
                 .clearMaxAppendLatencyMillis()
-                .clearReceivesAppends();
+                .clearReceivesAppends()
+                .clearReceivesCalls();
         for (HostedContainer.Builder container : states.getContainersBuilderList()) {
             container
                     .clearLoadBytesPerSecond()

@@ -125,7 +125,8 @@ public final class SegmentGateway {
                     .withDescription(memory.describeRefusal())
                     .asException();
         }
-        return new CallAccess(principal, scope, delegation.isPresent());
+        return new CallAccess(
+                principal, scope, delegation.isPresent(), caller.hasClusterPermission(Permission.ADMINISTER));
     }
 
     /** Returns the names on which {@code caller} may call the method, or empty if it may not call it. */

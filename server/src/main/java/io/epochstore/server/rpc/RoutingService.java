@@ -5,25 +5,25 @@ import io.epochstore.protocol.v1.ReportUnusableNodeResponse;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.epochstore.protocol.v1.RoutingUpdate;
 import io.epochstore.protocol.v1.WatchRoutesRequest;
-import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.Coordinator;
+import io.epochstore.server.heartbeat.ClientActivity;
 import io.epochstore.server.host.RoutingTable;
+import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.stub.StreamObserver;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Streams the routing table to clients. A slow client skips intermediate states. Thread-safe. */
 public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplBase {
     private final String clusterId;
     private final Coordinator coordinator;
     private final RoutingTable routingTable;
-    private final List<ReportListener> reportListeners = new CopyOnWriteArrayList<>();
+    private final ClientActivity clientActivity;
 
     /** What each client has received. Guarded by this. */
     private final Map<ResponseStream<RoutingUpdate>, Progress> watches = new LinkedHashMap<>();
@@ -33,14 +33,9 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
 
     private record Progress(long tableVersion, List<String> nodeAddresses) {}
 
-    /** Receives clients' reports on an event loop, so it must not block. */
-    @FunctionalInterface
-    public interface ReportListener {
-        /** Called when an authenticated client reports that it cannot use {@code member}. */
-        void onUnusableNodeReport(Member member, ReportUnusableNodeRequest.Cause cause);
-    }
-
-    public RoutingService(String clusterId, Coordinator coordinator, RoutingTable routingTable) {
+    public RoutingService(
+            String clusterId, Coordinator coordinator, RoutingTable routingTable, ClientActivity clientActivity) {
+        this.clientActivity = clientActivity;
         this.clusterId = clusterId;
         this.coordinator = coordinator;
         this.routingTable = routingTable;
@@ -62,15 +57,11 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
             ReportUnusableNodeRequest request, StreamObserver<ReportUnusableNodeResponse> responses) {
         for (MemberEntry entry : coordinator.getView().assignment().getMembersList()) {
             if (entry.getMember().getNodeId().equals(request.getNodeId())) {
-                reportListeners.forEach(
-                        listener -> listener.onUnusableNodeReport(entry.getMember(), request.getCause()));
+                clientActivity.recordReport(
+                        entry.getMember(), AccessInterceptor.getCallAccess().clusterAdmin());
             }
         }
         Calls.completeCall(responses, ReportUnusableNodeResponse.getDefaultInstance());
-    }
-
-    public void addReportListener(ReportListener listener) {
-        reportListeners.add(listener);
     }
 
     /** Sends each client what has changed, which may be nothing. */

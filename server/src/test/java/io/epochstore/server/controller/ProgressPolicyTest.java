@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProgressPolicyTest extends ControllerFixture {
     private final long[] owners = new long[CONTAINER_COUNT];
@@ -95,8 +96,36 @@ class ProgressPolicyTest extends ControllerFixture {
     }
 
     @Test
-    void reportedMemberLosesItsContainersOnlyIfNoClientReachesIt() {
+    void reportAloneNeitherExcludesMemberNorKeepsItEmpty() {
+        receivesAppends = (_, _) -> false;
         heartbeatEdits.put(3L, heartbeat -> heartbeat.addReportedMembers(2));
+        assertNothingMoves();
+        heartbeatEdits.put(3L, heartbeat -> heartbeat.addReportedMembers(4));
+        registerMember(4, "node-4");
+        runForSeconds(30);
+        assertThat(countContainers(4)).isPositive();
+
+        assertThat(getExclusions()).isEmpty();
+    }
+
+    @Test
+    void adminReportDoesNotExcludeMemberThatReceivesCalls() {
+        receivesAppends = (_, _) -> false;
+        heartbeatEdits.put(2L, heartbeat -> heartbeat.setReceivesCalls(true));
+        heartbeatEdits.put(3L, heartbeat -> addAdminReports(heartbeat, 2L));
+        assertNothingMoves();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"admin", "lost peer", "missing credential"})
+    void reportedMemberLosesItsContainersOnlyIfNoClientReachesIt(String secondSource) {
+        heartbeatEdits.put(3L, heartbeat -> {
+            switch (secondSource) {
+                case "admin" -> addAdminReports(heartbeat, 2L);
+                case "lost peer" -> heartbeat.addReportedMembers(2).addLostPeers(2);
+                default -> heartbeat.addReportedMembers(2).setCredentialBits(ByteString.copyFrom(new byte[] {1}));
+            }
+        });
         assertNothingMoves();
 
         receivesAppends = (member, _) -> member != 2;
@@ -108,13 +137,13 @@ class ProgressPolicyTest extends ControllerFixture {
     @Test
     void clientThatReportsMostMembersMovesNothing() {
         receivesAppends = (_, _) -> false;
-        heartbeatEdits.put(3L, heartbeat -> heartbeat.addReportedMembers(1).addReportedMembers(2));
+        heartbeatEdits.put(3L, heartbeat -> addAdminReports(heartbeat, 1L, 2L));
         assertNothingMoves();
     }
 
     @Test
     void reportsOfOtherMembersDoNotPreventFailoverOfStalledContainers() {
-        heartbeatEdits.put(3L, heartbeat -> heartbeat.addReportedMembers(1).addReportedMembers(3));
+        heartbeatEdits.put(3L, heartbeat -> addAdminReports(heartbeat, 1L, 3L));
         stalls = (member, _) -> member == 2;
         runForSeconds(7);
 
@@ -171,6 +200,23 @@ class ProgressPolicyTest extends ControllerFixture {
         failures.put(3L, PeerHealth.Missing.REFUSED);
         runForSeconds(30);
         assertThat(countContainers(2)).isEqualTo(4);
+    }
+
+    @Test
+    void pauseOfAppendsAfterMoveDoesNotExcludeTargetThatReceivesCalls() {
+        heartbeatEdits.put(2L, heartbeat -> heartbeat.setReceivesCalls(countContainers(2) > 4));
+        receivesAppends = (_, _) -> false;
+        runForSeconds(10);
+        receivesAppends = (member, _) -> member == 1;
+        runForSeconds(20);
+        int movedId = moveContainerFromOneToTwo();
+        receivesAppends = (_, _) -> false;
+        runForSeconds(4);
+        receivesAppends = (member, _) -> member == 1;
+        runForSeconds(1);
+
+        assertThat(assignment.getContainers(movedId).getOwner()).isOne();
+        assertThat(getExclusions()).isEmpty();
     }
 
     @Test
@@ -235,6 +281,10 @@ class ProgressPolicyTest extends ControllerFixture {
             }
         }
         return health.isAlive() ? new PeerHealth.Alive(heartbeat.build()) : health;
+    }
+
+    private static void addAdminReports(Heartbeat.Builder heartbeat, Long... members) {
+        heartbeat.addAllReportedMembers(List.of(members)).addAllAdminReportedMembers(List.of(members));
     }
 
     private int moveContainerFromOneToTwo() {
