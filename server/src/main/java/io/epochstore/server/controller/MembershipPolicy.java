@@ -11,10 +11,14 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The rules for admitting, failing and removing members. Not thread-safe. */
 final class MembershipPolicy {
+    /** Bounds what node ids that never return add to each delta. */
+    private static final int MAX_DRAINED_MEMBERS = 64;
+
     private final Map<String, MemberStateMachine> statesByNodeId = new HashMap<>();
 
     // Separate, so that a congested path to the store does not delay the failover of a paused member.
@@ -102,8 +106,26 @@ final class MembershipPolicy {
                     .registrations()
                     .containsKey(entry.getMember().getIncarnation())) {
                 next.addMembers(entry.toBuilder().setLive(false).clearExclusion());
+            } else if (entry.getDraining()) {
+                next.addDrainedMembersBuilder()
+                        .setNodeId(entry.getMember().getNodeId())
+                        .setIncarnation(entry.getMember().getIncarnation());
             }
         }
+        removeObsoleteDrains(next);
+    }
+
+    /** A drain is kept until its process returns, whose entry then has it, or until its node has restarted. */
+    private static void removeObsoleteDrains(Assignment.Builder next) {
+        List<Member> retained = next.getDrainedMembersList().stream()
+                .filter(drained -> next.getMembersList().stream()
+                        .noneMatch(entry -> entry.getDraining()
+                                ? entry.getMember().getIncarnation() == drained.getIncarnation()
+                                : entry.getMember().getNodeId().equals(drained.getNodeId())))
+                .toList();
+        next.clearDrainedMembers()
+                .addAllDrainedMembers(
+                        retained.subList(Math.max(0, retained.size() - MAX_DRAINED_MEMBERS), retained.size()));
     }
 
     private void recordHealth(MemberEntry entry, Observation cluster) {
@@ -139,7 +161,11 @@ final class MembershipPolicy {
         view.registrations()
                 .forEach((incarnation, member) -> entries.computeIfAbsent(
                         incarnation,
-                        _ -> MemberEntry.newBuilder().setMember(member).build()));
+                        _ -> MemberEntry.newBuilder()
+                                .setMember(member)
+                                .setDraining(view.assignment().getDrainedMembersList().stream()
+                                        .anyMatch(drained -> drained.getIncarnation() == incarnation))
+                                .build()));
         return entries.values();
     }
 

@@ -182,6 +182,23 @@ class ControllerTest extends ControllerFixture {
     }
 
     @Test
+    void drainOutlastsLossOfSessionAndEndsWithRestart() {
+        startDrainOfMemberTwo();
+        runForSeconds(5);
+        for (long incarnation : List.of(2L, 4L)) {
+            failures.put(2L, PeerHealth.Missing.SILENT);
+            registrations.remove(2L);
+            runForSeconds(12);
+            failures.clear();
+            registerMember(incarnation, "node-2");
+            runForSeconds(60);
+
+            assertThat(countContainers(incarnation) > 0).isEqualTo(incarnation == 4);
+            assertThat(assignment.getDrainedMembersList()).isEmpty();
+        }
+    }
+
+    @Test
     void newMemberReceivesOnlyEqualShareOfFailover() {
         runForSeconds(30);
         registerMember(4, "node-4");
