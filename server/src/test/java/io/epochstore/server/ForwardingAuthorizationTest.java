@@ -166,6 +166,16 @@ class ForwardingAuthorizationTest {
     }
 
     @Test
+    void forwardsToTheLiveProcessAndNotToItsWaitingDuplicate() throws Exception {
+        Assignment.Builder members = assignment.toBuilder();
+        members.getMembersBuilder(0).setLive(true);
+        members.addMembersBuilder().getMemberBuilder().setNodeId("owner").setPeerAddress(relay.getAddress());
+        assignment = members.build();
+
+        assertThat(fetchScope(BEARER, "owner")).contains("b/1/");
+    }
+
+    @Test
     void unreadResponsesAreChargedUntilTheCancellationReachesTheOwner() throws Exception {
         // A blocking stub starts a call at once only on a connected channel.
         assertThat(fetchScope(BEARER, "owner")).isNotEmpty();

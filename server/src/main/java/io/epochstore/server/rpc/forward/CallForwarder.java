@@ -15,6 +15,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
 import java.io.InputStream;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -68,12 +69,12 @@ public final class CallForwarder {
         return RelayedCall.startCall(call, channels.acquireChannel(target.get().getPeerAddress()), relayHeaders);
     }
 
-    /** Of two processes with one id, the one that was admitted later replaces the other. */
+    /** Of the processes with one id, returns the live one, or else the one that was admitted last. */
     private Optional<Member> findMember(String targetId) {
         return assignment.get().getMembersList().reversed().stream()
-                .map(MemberEntry::getMember)
-                .filter(member -> member.getNodeId().equals(targetId))
-                .findFirst();
+                .filter(entry -> entry.getMember().getNodeId().equals(targetId))
+                .max(Comparator.comparing(MemberEntry::getLive))
+                .map(MemberEntry::getMember);
     }
 
     private static ServerCall.Listener<InputStream> refuseCall(
