@@ -48,6 +48,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +57,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two TLS listeners with different grants. Only the relay knows the client's token. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -89,6 +91,10 @@ class ForwardingAuthorizationTest {
                 "owner", List.of(), "app read a/", "app read b/1/", "app read c/", "app admin d/", "node admin");
         relay = startListener(
                 "relay", List.of(TOKEN_DIGEST), "app read a/ü,1", "app read b/", "app read e/", "app write e/");
+        connectToRelay();
+    }
+
+    private void connectToRelay() {
         Assignment.Builder members = Assignment.newBuilder();
         for (String nodeId : List.of("owner", "departed")) {
             members.addMembersBuilder().getMemberBuilder().setNodeId(nodeId).setPeerAddress(owner.getAddress());
@@ -137,6 +143,28 @@ class ForwardingAuthorizationTest {
         assertThat(pingAccesses).map(CallAccess::clusterAdmin).containsExactly(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {499, 500, 501})
+    void scopeThatExceedsTheHeaderLimitIsForwardedIfBothNodesGrantIt(int ownerGrantCount) throws Exception {
+        List<String> grants = IntStream.rangeClosed(0, 500)
+                .mapToObj(index -> "app read trucks/region-eu-west/depot-" + index + "/")
+                .toList();
+        stopListeners();
+        owner = startListener(
+                "owner",
+                List.of(),
+                grants.subList(0, ownerGrantCount).reversed().toArray(String[]::new));
+        relay = startListener(
+                "relay", List.of(TOKEN_DIGEST), grants.subList(0, 500).toArray(String[]::new));
+        connectToRelay();
+
+        if (ownerGrantCount == 500) {
+            assertThat(fetchScope(BEARER, "owner")).hasSize(500);
+        } else {
+            assertThatThrownBy(() -> fetchScope(BEARER, "owner")).hasMessageStartingWith("PERMISSION_DENIED");
+        }
+    }
+
     @Test
     void eitherNodeCanDenyACall() {
         var segments = createStub(BEARER, "owner");
@@ -152,7 +180,7 @@ class ForwardingAuthorizationTest {
     @Test
     void refusesAnUnknownTokenAndADelegationFromAClient() {
         assertThatThrownBy(() -> fetchScope("Bearer unknown", "owner")).hasMessageStartingWith("UNAUTHENTICATED");
-        assertThatThrownBy(() -> fetchScope(new Delegation("app", NameScope.ALL).toHeader(), "relay"))
+        assertThatThrownBy(() -> fetchScope(Delegation.formatHeader("app", NameScope.ALL), "relay"))
                 .hasMessageStartingWith("UNAUTHENTICATED");
         assertThat(relay.getAccessRefusalCount("UNAUTHENTICATED")).isEqualTo(2);
     }

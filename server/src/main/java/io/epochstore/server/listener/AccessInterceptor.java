@@ -39,7 +39,9 @@ public final class AccessInterceptor implements ServerInterceptor {
 
     /** Adds the credentials with which this node forwards the current call to {@code headers}. */
     public static void addDelegation(Metadata headers) {
-        headers.put(CallHeaders.AUTHORIZATION, new Delegation(getCallAccess().principal(), getCallScope()).toHeader());
+        headers.put(
+                CallHeaders.AUTHORIZATION,
+                Delegation.formatHeader(getCallAccess().principal(), getCallScope()));
     }
 
     /** Ends a call that has not reached its handler. */

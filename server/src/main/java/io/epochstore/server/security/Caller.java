@@ -35,12 +35,8 @@ public final class Caller {
     }
 
     /** Returns this caller with each permission limited to the names that are also in {@code limit}. */
-    Caller restrictToScope(NameScope limit) {
-        return new Caller(
-                principal,
-                permission -> Stream.concat(
-                        getScope(permission).prefixes().stream().filter(limit::contains),
-                        limit.prefixes().stream().filter(getScope(permission)::contains)));
+    Caller restrictToScope(Delegation.Limit limit) {
+        return new Caller(principal, permission -> limit.intersectWith(getScope(permission)));
     }
 
     public String getPrincipal() {

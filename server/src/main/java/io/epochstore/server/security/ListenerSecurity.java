@@ -81,7 +81,7 @@ public final class ListenerSecurity {
         return authenticateCaller(session, null)
                 .filter(relay -> relay.hasClusterPermission(Permission.COORDINATE))
                 .map(_ -> identity == null ? Caller.UNRESTRICTED : getCaller(delegation.principal()))
-                .map(caller -> caller.restrictToScope(delegation.scope()));
+                .map(caller -> caller.restrictToScope(delegation.limit()));
     }
 
     /** Returns a Bloom filter of the tokens and the grants on segments, which shows whether a node lacks one that another has. */
