@@ -22,6 +22,7 @@ final class RelayMonitor {
 
     private boolean answered;
     private boolean pollInProgress;
+    private boolean timeoutRestarted;
     private int remainingPollCount = INITIAL_POLL_COUNT;
 
     RelayMonitor(Member peer, HeartbeatRelay relay, Executor executor, Runnable onChange) {
@@ -53,6 +54,7 @@ final class RelayMonitor {
     private void onResult(Heartbeat result) {
         if (latestResult != null && result.getSequence() > latestResult.getSequence()) {
             answered = true;
+            timeoutRestarted = false;
             remainingPollCount = FailureDetector.SILENCE_TICKS;
             latestResult = result;
         } else {
@@ -63,10 +65,16 @@ final class RelayMonitor {
         onChange.run();
     }
 
-    /** The peer may have lost ZooKeeper too, and may reconnect later than this member. */
+    /**
+     * The peer may have lost ZooKeeper too, and may reconnect later than this member. It gets that time once for each answer,
+     * or else a connection that keeps breaking would prevent its failover.
+     */
     private void onFailure() {
         answered = false;
-        remainingPollCount = FailureDetector.SILENCE_TICKS;
+        if (!timeoutRestarted) {
+            timeoutRestarted = true;
+            remainingPollCount = FailureDetector.SILENCE_TICKS;
+        }
         pollInProgress = false;
     }
 }

@@ -190,6 +190,19 @@ class FailureDetectorTest {
         assertFailsAfterSilenceTimeout();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unstableZooKeeperConnectionFailsOnlyPeerThatDoesNotAnswer(boolean answers) {
+        peersAnswerRelay = answers;
+        streams.getLast().refuseConnection();
+        for (int tick = 0; tick <= 2 * FailureDetector.SILENCE_TICKS; tick++) {
+            zooKeeperReachable = tick % 2 == 1;
+            detector.onTick();
+        }
+
+        assertThat(detector.getHealth(PEER).isFailed()).isEqualTo(!answers);
+    }
+
     @Test
     void relayedPeerHasWholeSilenceTimeout() {
         peersAnswerRelay = true;
