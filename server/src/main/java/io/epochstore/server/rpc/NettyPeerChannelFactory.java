@@ -38,6 +38,7 @@ public final class NettyPeerChannelFactory implements PeerChannelFactory {
         return NettyChannelBuilder.forTarget(NodeAddresses.toTarget(address), credentials)
                 .directExecutor()
                 .disableRetry()
+                .proxyDetector(_ -> null) // The JVM's proxy settings are for the store.
                 .flowControlWindow(NettyChannelBuilder.DEFAULT_FLOW_CONTROL_WINDOW) // A fixed window needs no pings.
                 .localSocketPicker(new NettyChannelBuilder.LocalSocketPicker() {
                     @Override
