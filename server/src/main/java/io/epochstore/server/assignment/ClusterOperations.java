@@ -61,9 +61,12 @@ public final class ClusterOperations {
     public void drainNode(String nodeId, OptionalLong expectedIncarnation) {
         long incarnation = getLiveMember(nodeId).getMember().getIncarnation();
         checkVersion("node " + nodeId, expectedIncarnation, incarnation);
-        if (!hasDestination(coordinator.getView(), incarnation)
-                || !drainMembers(incarnation, member -> member.getNodeId().equals(nodeId))) {
-            throw new NodeNotFoundException("no live node can accept the containers of node " + nodeId);
+        String reason = "no live node can accept the containers of node " + nodeId;
+        if (!hasDestination(coordinator.getView(), incarnation)) {
+            throw new NodeNotFoundException(reason);
+        }
+        if (!drainMembers(incarnation, other -> other.getNodeId().equals(nodeId))) {
+            throw new CoordinationException("the drain is in effect, but " + reason);
         }
     }
 

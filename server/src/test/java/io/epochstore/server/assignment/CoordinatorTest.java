@@ -20,7 +20,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -61,6 +63,28 @@ class CoordinatorTest {
                                     coordinator.getView(), createAssignment(Coordinator.MAX_CONTAINERS))
                             .join())
                     .isTrue();
+        }
+    }
+
+    @Test
+    void drainThatLosesItsDestinationIsNotReportedAsRefused() {
+        try (Coordinator coordinator = startCoordinator(1, RetentionPause.INITIAL)) {
+            Member source = createMember(1);
+            coordinator.updateAssignment(coordinator::getView, assignment -> {
+                assignment.addMembersBuilder().setMember(source).setLive(true);
+                assignment.addMembersBuilder().setMember(createMember(2)).setLive(true);
+                assignment.getContainersBuilder(0).setOwner(source.getIncarnation());
+            });
+            var drain = CompletableFuture.runAsync(
+                    () -> new ClusterOperations(coordinator).drainNode(source.getNodeId(), OptionalLong.empty()),
+                    Thread::startVirtualThread);
+            assertThat(coordinator.awaitView(
+                            view -> view.assignment().getMembers(0).getDraining(), Duration.ofMinutes(1)))
+                    .isPresent();
+
+            coordinator.updateAssignment(coordinator::getView, assignment -> assignment.removeMembers(1));
+
+            assertThatThrownBy(drain::join).hasCauseExactlyInstanceOf(CoordinationException.class);
         }
     }
 
