@@ -260,14 +260,16 @@ public final class NodeAssembly {
             host.onTick(ClusterAgent.TICK_INTERVAL);
             clients.onTick();
             StoreHealth previous = store.getHealth();
+            StoreHealth previousLog = store.getLogHealth();
             store.onTick(peerSuspectsStore);
-            return store.getHealth() != previous;
+            return store.getHealth() != previous || store.getLogHealth() != previousLog;
         }
 
         @Override
         public Heartbeat.Builder sampleState() {
             Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                     .setStoreHealth(store.getHealth())
+                    .setLogHealth(store.getLogHealth())
                     .setMaxAppendLatencyMillis(host.getMetrics().getRecentMaxAppendMillis())
                     .addAllContainers(host.sampleContainers());
             clients.fillHeartbeat(heartbeat);

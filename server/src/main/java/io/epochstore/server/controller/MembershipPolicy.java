@@ -136,7 +136,7 @@ final class MembershipPolicy {
         if (health.isSilent()) {
             current = Suspicion.SILENCE;
         } else if (health.hasStoreHealth(StoreHealth.UNREACHABLE)
-                && (previous == Suspicion.STORE_FAILURE || cluster.isStoreVerified())) {
+                && (previous == Suspicion.STORE_FAILURE || cluster.isStoreFailureLocal(entry.getMember()))) {
             current = Suspicion.STORE_FAILURE;
         }
         if (health.isAlive() && current != previous) {
@@ -183,7 +183,7 @@ final class MembershipPolicy {
     }
 
     private boolean isStoreFailureConfirmed(Member member, Observation cluster) {
-        return cluster.isStoreVerified()
+        return cluster.isStoreFailureLocal(member)
                 && storeFailures.isConfirmed(getState(member).getSuspicionStartNanos(), cluster.nowNanos());
     }
 }

@@ -42,9 +42,13 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
                 .toList();
     }
 
-    /** Returns whether a live member has just read from and written to every bucket. */
-    boolean isStoreVerified() {
-        return view.getLiveMembers().stream().anyMatch(entry -> getHealth(entry).hasStoreHealth(StoreHealth.VERIFIED));
+    /** Returns whether a live member has just read from and written to every bucket, or to a log that {@code member} lacks. */
+    boolean isStoreFailureLocal(Member member) {
+        boolean lacksLog = getHealth(member.getIncarnation()).heartbeat().getLogHealth() == StoreHealth.UNREACHABLE;
+        return view.getLiveMembers().stream()
+                .map(this::getHealth)
+                .anyMatch(health -> health.hasStoreHealth(StoreHealth.VERIFIED)
+                        || (lacksLog && health.heartbeat().getLogHealth() == StoreHealth.VERIFIED));
     }
 
     /** Returns whether {@code member} will read the next assignment. Requires the registrations. */

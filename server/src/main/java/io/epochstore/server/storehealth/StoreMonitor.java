@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * Derives this node's {@link StoreHealth} from the statuses of the buckets that it needs: every chunk bucket, and a majority
  * of the log buckets. The worst of these decides. A node is failed over only if it reports {@code UNREACHABLE} while a peer
- * reports {@code VERIFIED}, which no peer does for a bucket that is slow or down for all nodes.
+ * reports {@code VERIFIED}, which no peer does for a bucket that is slow or down for all nodes. The same holds for
+ * {@link #getLogHealth}, which such a bucket does not affect.
  *
  * <p>Thread-safe, except that {@link #onTick} is confined to one thread.
  */
@@ -39,8 +40,9 @@ public final class StoreMonitor {
     private final MonitoredBuckets buckets;
     private final MeterRegistry registry;
 
-    private volatile StoreHealth health = StoreHealth.REACHABLE;
-    private int remainingRecoveryTicks;
+    private final HealthTracker storeHealth = new HealthTracker();
+    private final HealthTracker logHealth = new HealthTracker();
+
     private int gaugeCount;
 
     /** Creates a monitor of {@code formatBuckets}, which make a single attempt for each call, and of the added buckets. */
@@ -70,7 +72,12 @@ public final class StoreMonitor {
     }
 
     public StoreHealth getHealth() {
-        return health;
+        return storeHealth.health;
+    }
+
+    /** Returns the health of the fewest buckets with which this node can commit any append. */
+    public StoreHealth getLogHealth() {
+        return logHealth.health;
     }
 
     /**
@@ -81,31 +88,23 @@ public final class StoreMonitor {
     public void onTick(boolean verify) {
         buckets.onTick(verify);
         registerGauges();
-        List<BucketStatus> needed = listNeededBuckets();
-        long stalledTicks =
-                needed.stream().mapToLong(BucketStatus::stalledTicks).max().orElseThrow();
-        remainingRecoveryTicks =
-                stalledTicks >= SUSPECT_TICKS ? RECOVERY_TICKS : Math.max(0, remainingRecoveryTicks - 1);
-        if (stalledTicks >= PARTIAL_STALL_TICKS || (stalledTicks >= UNREACHABLE_TICKS && !isProgressing(needed))) {
-            health = StoreHealth.UNREACHABLE;
-        } else if (remainingRecoveryTicks > 0) {
-            health = StoreHealth.SUSPECT;
-        } else {
-            health = verify && needed.stream().allMatch(StoreMonitor::isVerified)
-                    ? StoreHealth.VERIFIED
-                    : StoreHealth.REACHABLE;
-        }
+        BucketRecord record = buckets.getRecord();
+        List<Integer> chunkBuckets = record.listActive(Role.CHUNK);
+        List<Integer> logBuckets = record.listActive(Role.LOG);
+        List<BucketStatus> logMajority = selectBestBuckets(logBuckets, logBuckets.size() / 2 + 1);
+        storeHealth.update(
+                Stream.concat(chunkBuckets.stream().map(buckets::getStatus), logMajority.stream())
+                        .toList(),
+                verify);
+        logHealth.update(logBuckets.isEmpty() ? selectBestBuckets(chunkBuckets, 1) : logMajority, verify);
     }
 
-    private List<BucketStatus> listNeededBuckets() {
-        BucketRecord record = buckets.getRecord();
-        List<Integer> logBuckets = record.listActive(Role.LOG);
-        Stream<BucketStatus> logMajority = logBuckets.stream()
+    private List<BucketStatus> selectBestBuckets(List<Integer> indexes, int count) {
+        return indexes.stream()
                 .map(buckets::getStatus)
                 .sorted(Comparator.comparing((BucketStatus status) -> !isVerified(status))
                         .thenComparingLong(BucketStatus::stalledTicks))
-                .limit(logBuckets.size() / 2 + 1);
-        return Stream.concat(record.listActive(Role.CHUNK).stream().map(buckets::getStatus), logMajority)
+                .limit(count)
                 .toList();
     }
 
@@ -132,6 +131,28 @@ public final class StoreMonitor {
                     .description("1 if the bucket is unreachable, unverified, or much slower than the others")
                     .tag("bucket", Integer.toString(index))
                     .register(registry);
+        }
+    }
+
+    /** The health of a set of buckets that are all needed. */
+    private static final class HealthTracker {
+        private volatile StoreHealth health = StoreHealth.REACHABLE;
+        private int remainingRecoveryTicks;
+
+        void update(List<BucketStatus> needed, boolean verify) {
+            long stalledTicks =
+                    needed.stream().mapToLong(BucketStatus::stalledTicks).max().orElseThrow();
+            remainingRecoveryTicks =
+                    stalledTicks >= SUSPECT_TICKS ? RECOVERY_TICKS : Math.max(0, remainingRecoveryTicks - 1);
+            if (stalledTicks >= PARTIAL_STALL_TICKS || (stalledTicks >= UNREACHABLE_TICKS && !isProgressing(needed))) {
+                health = StoreHealth.UNREACHABLE;
+            } else if (remainingRecoveryTicks > 0) {
+                health = StoreHealth.SUSPECT;
+            } else {
+                health = verify && needed.stream().allMatch(StoreMonitor::isVerified)
+                        ? StoreHealth.VERIFIED
+                        : StoreHealth.REACHABLE;
+            }
         }
     }
 }

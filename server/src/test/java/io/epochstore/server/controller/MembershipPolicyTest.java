@@ -100,6 +100,21 @@ class MembershipPolicyTest extends ControllerFixture {
     }
 
     @Test
+    void memberWithoutLogFailsOverWhileChunkBucketIsDownForAll() {
+        for (long member = 1; member <= 3; member++) {
+            storeHealths.put(member, StoreHealth.UNREACHABLE);
+            heartbeatEdits.put(member, heartbeat -> heartbeat.setLogHealth(StoreHealth.VERIFIED));
+        }
+        assertNothingMoves();
+
+        heartbeatEdits.put(2L, heartbeat -> heartbeat.setLogHealth(StoreHealth.UNREACHABLE));
+        runStep();
+
+        assertThat(getLiveIncarnations()).containsExactly(1L, 3L);
+        assertThat(countContainers(2)).isZero();
+    }
+
+    @Test
     void storeCongestionDelaysOnlyStoreFailover() {
         startDamping(Stall.STORE);
 

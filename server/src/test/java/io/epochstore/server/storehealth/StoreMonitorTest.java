@@ -50,6 +50,8 @@ class StoreMonitorTest {
                     }))
                     .isInstanceOf(ObjectStoreException.class);
             assertThat(runTicks(monitor, scheduler, false)).endsWith(StoreHealth.UNREACHABLE);
+            runTicks(monitor, scheduler, true);
+            assertThat(monitor.getLogHealth()).isEqualTo(StoreHealth.VERIFIED);
 
             failingMethods.clear();
             assertThat(runTicks(monitor, scheduler, false)).endsWith(StoreHealth.SUSPECT, StoreHealth.REACHABLE);
@@ -116,6 +118,7 @@ class StoreMonitorTest {
 
             assertThat(runTicks(monitor, environment.scheduler(), true))
                     .endsWith(lostCount == 1 ? StoreHealth.VERIFIED : StoreHealth.UNREACHABLE);
+            assertThat(monitor.getLogHealth()).isEqualTo(monitor.getHealth());
         });
     }
 
