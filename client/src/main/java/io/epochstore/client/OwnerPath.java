@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,14 +42,18 @@ final class OwnerPath {
     /** Longer than the backoff between two attempts of a call. */
     private static final int MAX_IDLE_TICKS = 4;
 
+    /** Each needs a new connection, so a client of a large cluster must not probe all nodes at once. */
+    private static final int UNWATCHED_PROBE_COUNT = 3;
+
     private final CallDispatcher dispatcher;
     private final ClusterView cluster;
     private final String address;
     private final Map<Integer, ConnectionMonitor> monitors = new TreeMap<>();
     private final ProbeCall directProbe;
-    private final ProbeCall relayProbe;
-    private final ProbeCall unwatchedRelayProbe;
     private final ProbeCall report;
+
+    /** By the relay's address. A relay that cannot reach the owner may be silent, and must not delay the others. */
+    private final Map<String, ProbeCall> relayProbes = new TreeMap<>();
 
     /** Calls that were denied access. They fail permanently, unless the owner refuses credentials that another node accepts. */
     private final List<Denial> denials = new ArrayList<>();
@@ -74,8 +79,6 @@ final class OwnerPath {
         this.peerIndex = dispatcher.getLoop().getRandom().nextInt();
         this.unwatchedPeerIndex = peerIndex;
         this.directProbe = new ProbeCall(dispatcher, PROBE_TIMEOUT);
-        this.relayProbe = new ProbeCall(dispatcher, PROBE_TIMEOUT);
-        this.unwatchedRelayProbe = new ProbeCall(dispatcher, PROBE_TIMEOUT);
         this.report = new ProbeCall(dispatcher, PROBE_TIMEOUT);
     }
 
@@ -206,15 +209,19 @@ final class OwnerPath {
 
     /** After a denial, all other nodes get the report in turn until one accepts it. {@code failedPeers} did not. */
     private void sendReport(String nodeId, String peer, Set<String> failedPeers) {
+        sendReport(report, nodeId, peer, code -> onReportResult(nodeId, peer, failedPeers, code));
+    }
+
+    private void sendReport(ProbeCall call, String nodeId, String peer, Consumer<Status.Code> listener) {
         ReportUnusableNodeRequest request = ReportUnusableNodeRequest.newBuilder()
                 .setNodeId(nodeId)
                 .setCause(Objects.requireNonNull(cause))
                 .build();
-        report.sendRequest(
+        call.sendRequest(
                 CallTarget.ofNode(peer, Connection.SHARED_INDEX),
                 RoutingServiceGrpc.getReportUnusableNodeMethod(),
                 request,
-                code -> onReportResult(nodeId, peer, failedPeers, code));
+                listener);
     }
 
     private void onReportResult(String nodeId, String peer, Set<String> failedPeers, Status.Code code) {
@@ -222,7 +229,12 @@ final class OwnerPath {
                 .filter(node -> !node.equals(address) && !node.equals(peer) && !failedPeers.contains(node))
                 .toList();
         if (ProbeCall.isAccepted(code)) {
-            probeRelay(relayProbe, peer, nodeId, () -> onRelayProbeFailure(nodeId));
+            probeRelay(peer, nodeId, () -> onRelayProbeFailure(nodeId));
+            if (relay == null) {
+                cluster.getResponsiveAddresses().stream()
+                        .filter(other -> !other.equals(address))
+                        .forEach(other -> probeFurtherRelay(other, nodeId));
+            }
             return;
         }
         boolean denied = ProbeCall.isDenied(code) || !failedPeers.isEmpty();
@@ -235,12 +247,28 @@ final class OwnerPath {
         }
     }
 
-    private void probeRelay(ProbeCall probe, String peer, String nodeId, Runnable failureListener) {
-        if (!isFailing() || probe.isPending()) {
+    private void probeFurtherRelay(String peer, String nodeId) {
+        if (isFailing() && !relayProbes.containsKey(peer)) {
+            var call = new ProbeCall(dispatcher, PROBE_TIMEOUT);
+            relayProbes.put(peer, call);
+            sendReport(call, nodeId, peer, code -> {
+                relayProbes.remove(peer);
+                if (ProbeCall.isAccepted(code)) {
+                    probeRelay(peer, nodeId, () -> {});
+                }
+            });
+        }
+    }
+
+    private void probeRelay(String peer, String nodeId, Runnable failureListener) {
+        if (!isFailing() || relayProbes.containsKey(peer)) {
             return;
         }
+        var probe = new ProbeCall(dispatcher, PROBE_TIMEOUT);
+        relayProbes.put(peer, probe);
         var candidate = new CallTarget(new Connection(peer, Connection.SHARED_INDEX), nodeId);
         probe.sendPing(candidate, code -> {
+            relayProbes.remove(peer);
             if (code != Status.Code.OK) {
                 failureListener.run();
                 return;
@@ -263,15 +291,21 @@ final class OwnerPath {
             resolveDenials(/* permanent= */ false);
             return;
         }
-        String peer = unwatchedPeers.get(Math.floorMod(unwatchedPeerIndex, unwatchedPeers.size()));
-        probeRelay(unwatchedRelayProbe, peer, nodeId, () -> {
-            unwatchedPeerIndex++;
-            resolveDenials(/* permanent= */ false);
-        });
+        // A denial is permanent only if the same relay is chosen again, so candidates do not race against an existing
+        // one.
+        for (int offset = 0; offset < (relay == null ? UNWATCHED_PROBE_COUNT : 1); offset++) {
+            String peer = unwatchedPeers.get(Math.floorMod(unwatchedPeerIndex + offset, unwatchedPeers.size()));
+            probeRelay(peer, nodeId, () -> {
+                unwatchedPeerIndex++;
+                resolveDenials(/* permanent= */ false);
+            });
+        }
     }
 
     private void cancelPeerCalls() {
-        List.of(report, relayProbe, unwatchedRelayProbe).forEach(ProbeCall::cancel);
+        report.cancel();
+        relayProbes.values().forEach(ProbeCall::cancel);
+        relayProbes.clear();
     }
 
     /** Moves all calls to the path on which a probe has just succeeded. They end as if their connection had failed. */

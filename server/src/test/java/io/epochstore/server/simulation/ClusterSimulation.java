@@ -78,6 +78,10 @@ final class ClusterSimulation {
         return runSeed(seed, 2, run -> run.runFault(run.injector::injectTotalOutage));
     }
 
+    static Result runPartitionWithOneRelay(long seed) {
+        return runSeed(seed, 6, run -> run.runFault(run.injector::injectPartitionWithOneRelay));
+    }
+
     private static Result runSeed(long seed, int minNodeCount, Consumer<ClusterSimulation> faultPhase) {
         var simulation = new Simulation(seed, MAX_EVENT_COUNT);
         var history = new History(simulation);

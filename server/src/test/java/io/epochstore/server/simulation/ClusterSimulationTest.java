@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.server.simulation.History.Append;
 import io.epochstore.simulator.SeedRunner;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -36,11 +37,12 @@ class ClusterSimulationTest {
 
     @Test
     void invariantsHoldAfterLossOfAllNodesAndZooKeeperData() {
-        SeedRunner.assertNoFailures(SeedRunner.findFailures(
-                "seed",
-                LongStream.range(FIRST_SEED, FIRST_SEED + Long.getLong("simulation.outageSeedCount", 45)),
-                seed -> Invariant.checkAll(
-                        ClusterSimulation.runTotalOutage(seed).history())));
+        checkScenario(ClusterSimulation::runTotalOutage);
+    }
+
+    @Test
+    void invariantsHoldWhenOnlyOneNodeCanRelay() {
+        checkScenario(ClusterSimulation::runPartitionWithOneRelay);
     }
 
     @ParameterizedTest
@@ -53,5 +55,12 @@ class ClusterSimulationTest {
         assertThat(second.history().getCalls())
                 .isNotEmpty()
                 .hasToString(first.history().getCalls().toString());
+    }
+
+    private static void checkScenario(LongFunction<ClusterSimulation.Result> scenario) {
+        SeedRunner.assertNoFailures(SeedRunner.findFailures(
+                "seed",
+                LongStream.range(FIRST_SEED, FIRST_SEED + Long.getLong("simulation.scenarioSeedCount", 45)),
+                seed -> Invariant.checkAll(scenario.apply(seed).history())));
     }
 }

@@ -91,6 +91,22 @@ final class FaultInjector {
         simulation.schedule(duration, () -> faults.forEach(Cancellable::cancel));
     }
 
+    /** Drops the packets between one node and a client, ZooKeeper and all peers, except the controller, which can relay. */
+    void injectPartitionWithOneRelay(Duration duration) {
+        String controller = assignments.getHost(assignments.getAssignment().getController());
+        List<String> victim = List.of(drawOtherNode(controller));
+        List<String> others = Stream.concat(
+                        getPeers(controller).stream(),
+                        Stream.of(choices.drawElement(workload.getClientHosts()), SimulatedZooKeeper.HOST))
+                .filter(host -> !victim.contains(host))
+                .toList();
+        Cancellable fault = combineFaults(
+                network.addFault(new LinkFault(LinkFault.Kind.DROP, victim, others)),
+                network.addFault(new LinkFault(LinkFault.Kind.DROP, others, victim)));
+        history.addEvent(new Fault(FaultKind.NODE_WITHOUT_SOME_HOSTS, victim, simulation.getElapsedTime(), duration));
+        simulation.schedule(duration, fault::cancel);
+    }
+
     /** Adds the hosts other than {@code victim} that the fault impairs to {@code faultyHosts}. */
     private Cancellable startFault(FaultKind kind, String victim, String controller, List<String> faultyHosts) {
         SimulatedNode node = cluster.getNode(victim);
