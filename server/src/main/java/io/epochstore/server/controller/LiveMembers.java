@@ -79,6 +79,10 @@ final class LiveMembers {
         return getState(member).getUptime(member, cluster.nowNanos());
     }
 
+    boolean isDraining(long member) {
+        return entries.containsKey(member) && getEntry(member).getDraining();
+    }
+
     boolean isDamped() {
         return membership.isDamped(cluster.nowNanos());
     }
@@ -159,6 +163,9 @@ final class LiveMembers {
                         other -> other != member && getAvailability(other).isDestination())
                 .isEmpty()) {
             getEntry(member).setExclusion(fault);
+        } else if (fault == Exclusion.STALLED
+                && !getState(member).isOnProbationAfterStall(member, cluster.nowNanos())) {
+            getState(member).recordFault(fault, cluster.nowNanos());
         }
     }
 
@@ -198,9 +205,11 @@ final class LiveMembers {
         if (getEntry(member).getDraining() || isExcluded(member)) {
             return Availability.DRAINING;
         }
+        if (suspects.contains(member) || getState(member).isOnProbationAfterStall(member, cluster.nowNanos())) {
+            return Availability.STALLED;
+        }
         if (!cluster.reachesZooKeeper(member)
                 || getState(member).isOnProbation(member, cluster.nowNanos())
-                || suspects.contains(member)
                 || health.isFailed()
                 || health.hasStoreHealth(StoreHealth.UNREACHABLE)
                 || hasUnservedDemand(member)) {

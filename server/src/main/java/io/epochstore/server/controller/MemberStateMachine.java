@@ -38,6 +38,7 @@ final class MemberStateMachine {
     private final Timer probationPeriod = new Timer();
 
     private Duration probation = Duration.ZERO;
+    private boolean probationAfterStall;
     private State state = State.JOINING;
     private State predecessorState = State.JOINING;
     private Suspicion suspicion = Suspicion.NONE;
@@ -96,6 +97,7 @@ final class MemberStateMachine {
     /** Starts the probation that {@code fault} causes. A slow member stalls appends for longest before it is detected. */
     void recordFault(Exclusion fault, long nowNanos) {
         doubleProbation(fault == Exclusion.SLOW ? MAX_PROBATION : MIN_EXCLUSION, nowNanos);
+        probationAfterStall = fault == Exclusion.STALLED;
     }
 
     void recordHealth(Suspicion newSuspicion, boolean congested, long nowNanos) {
@@ -129,6 +131,10 @@ final class MemberStateMachine {
         return member == incarnation
                 ? state == State.FAILED || probationPeriod.isRunning(nowNanos)
                 : probationPeriod.isRunning(nowNanos) && !probation.equals(MIN_PROBATION);
+    }
+
+    boolean isOnProbationAfterStall(long member, long nowNanos) {
+        return member == incarnation && probationAfterStall && probationPeriod.isRunning(nowNanos);
     }
 
     /** Returns whether the process is new and its predecessor failed, so that it may fail in the same way. */
@@ -169,6 +175,7 @@ final class MemberStateMachine {
 
     private void doubleProbation(Duration minimum, long nowNanos) {
         recordEvent(nowNanos);
+        probationAfterStall = false;
         probation = Comparators.min(MAX_PROBATION, Comparators.max(minimum, probation.multipliedBy(2)));
         probationPeriod.extendDeadline(probation, nowNanos);
     }

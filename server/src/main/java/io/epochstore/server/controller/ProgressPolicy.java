@@ -93,10 +93,10 @@ final class ProgressPolicy {
         if (!members.isStallLocal(member)) {
             recoveryPeriod.extendDeadline(PeerHealth.STALL_TIMEOUT, cluster.nowNanos());
         }
-        if (recoveryPeriod.isRunning(cluster.nowNanos())
-                || members.getAlternatives(member).isEmpty()) {
+        if (recoveryPeriod.isRunning(cluster.nowNanos())) {
             return;
         }
+        boolean hasAlternative = !members.getAlternatives(member).isEmpty();
         Duration timeout =
                 PeerHealth.STALL_TIMEOUT.plus(members.isDamped() ? FailoverDamping.DAMPED_DELAY : Duration.ZERO);
         for (HostedContainer report : cluster.getHealth(member).heartbeat().getContainersList()) {
@@ -104,6 +104,10 @@ final class ProgressPolicy {
             if (report.getWaitMillis() < timeout.toMillis()
                     || trialsByContainer.containsKey(report.getContainerId())
                     || (entry.getOwner() != member && entry.getTarget() != member)) {
+                continue;
+            }
+            // A draining owner is no destination, but it can resume a container whose handoff has stalled.
+            if (!hasAlternative && (entry.getOwner() == member || !members.isDraining(entry.getOwner()))) {
                 continue;
             }
             if (entry.getOwner() == member) {

@@ -36,7 +36,7 @@ public final class Placement {
         this.liveMembers = liveMembers;
         boolean onlyDegraded = liveMembers.values().stream().noneMatch(Availability::isDestination);
         liveMembers.forEach((member, availability) -> {
-            if (availability != Availability.DRAINING && (onlyDegraded || availability != Availability.DEGRADED)) {
+            if (availability != Availability.DRAINING && (onlyDegraded || availability.isDestination())) {
                 destinations.put(
                         member, new MemberLoad(member, availability == Availability.CONGESTED, uptimes.apply(member)));
             }
@@ -109,6 +109,10 @@ public final class Placement {
     }
 
     private void drainMembers() {
+        destinations.keySet().removeIf(member -> liveMembers.get(member) == Availability.STALLED);
+        if (destinations.isEmpty()) {
+            return;
+        }
         destinations.values().stream()
                 .filter(MemberLoad::isStarting)
                 .forEach(member -> member.addPenalty(STARTUP_PENALTY_RATIO * meanLoad));

@@ -84,6 +84,29 @@ class ProgressPolicyTest extends ControllerFixture {
     }
 
     @Test
+    void drainToOnlyDestinationIsCancelledIfItStallsAndLaterRepeated() {
+        failures.put(3L, PeerHealth.Missing.REFUSED);
+        runForSeconds(5);
+        targetState = HostedContainer.State.OPENING;
+        heartbeatEdits.put(
+                2L,
+                heartbeat -> heartbeat.getContainersBuilderList().stream()
+                        .filter(report -> report.getState() == HostedContainer.State.OPENING)
+                        .forEach(report -> report.setWaitMillis(PeerHealth.STALL_TIMEOUT.toMillis())));
+        Assignment.Builder next = assignment.toBuilder();
+        next.getMembersBuilder(0).setDraining(true);
+        assignment = next.build();
+        runForSeconds(1);
+
+        assertThat(assignment.getContainersList()).allMatch(entry -> entry.getTarget() == 0);
+        assertNothingMoves();
+
+        targetState = HostedContainer.State.SERVING;
+        runForSeconds(15);
+        assertThat(countContainers(1)).isZero();
+    }
+
+    @Test
     void dampingDelaysFailoverOfStalledContainers() {
         startDamping(Stall.STORE);
         runForSeconds(15);
