@@ -3,38 +3,50 @@ package io.epochstore.server.security;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.apache.zookeeper.util.PemReader;
 
 /** A process's private key and certificate chain, and the certificate authorities that it trusts. Thread-safe. */
 public final class TlsIdentity {
+    private static final String TRUST_STORE_TYPE = "JKS";
+
     private final Path identityFile;
-    private final Path authorityFile;
+    private final KeyStore trustStore;
+    private final SSLContext context;
     private final KeyManagerFactory keys;
     private final TrustManagerFactory authorities;
     private final String principal;
 
     private TlsIdentity(Path identityFile, Path authorityFile) throws IOException, GeneralSecurityException {
         this.identityFile = identityFile;
-        this.authorityFile = authorityFile;
         keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
         keys.init(PemReader.loadKeyStore(identityFile.toFile(), identityFile.toFile(), Optional.empty()), new char[0]);
-        checkArgument(
-                !PemReader.readCertificateChain(authorityFile.toFile()).isEmpty(),
-                "%s contains no PEM certificate",
-                authorityFile);
+        // During a rotation, two authorities may have one subject, which PemReader.loadTrustStore uses as the alias.
+        trustStore = KeyStore.getInstance(TRUST_STORE_TYPE);
+        trustStore.load(null, null);
+        for (X509Certificate authority : PemReader.readCertificateChain(authorityFile.toFile())) {
+            trustStore.setCertificateEntry(Integer.toString(trustStore.size()), authority);
+        }
+        checkArgument(trustStore.size() > 0, "%s contains no PEM certificate", authorityFile);
         authorities = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        authorities.init(PemReader.loadTrustStore(authorityFile.toFile()));
+        authorities.init(trustStore);
+        context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), authorities.getTrustManagers(), null);
 
         // Peers apply this check to the certificate, so an expired or foreign one is reported here first.
         X509Certificate[] chain =
@@ -91,16 +103,29 @@ public final class TlsIdentity {
         return principal;
     }
 
-    /** Returns the ZooKeeper properties, with keys that start with {@code prefix}, that select this identity. */
-    public Map<String, String> toZooKeeperProperties(String prefix) {
-        return Map.of(
-                prefix + "keyStore.location",
-                identityFile.toString(),
-                prefix + "keyStore.type",
-                "PEM",
-                prefix + "trustStore.location",
-                authorityFile.toString(),
-                prefix + "trustStore.type",
-                "PEM");
+    SSLContext getContext() {
+        return context;
+    }
+
+    /**
+     * Writes the authorities to {@code trustStoreFile}, and returns the properties that select this identity for all ports of a
+     * ZooKeeper server.
+     */
+    public Map<String, String> exportToZooKeeper(Path trustStoreFile) throws IOException {
+        try (OutputStream output = Files.newOutputStream(trustStoreFile)) {
+            trustStore.store(output, new char[0]);
+        } catch (GeneralSecurityException failure) {
+            throw new IOException("cannot write " + trustStoreFile, failure);
+        }
+        Map<String, String> properties = new HashMap<>();
+        for (String prefix : List.of("ssl.", "ssl.quorum.")) {
+            properties.put(prefix + "keyStore.location", identityFile.toString());
+            properties.put(prefix + "keyStore.type", "PEM");
+            properties.put(
+                    prefix + "trustStore.location",
+                    trustStoreFile.toAbsolutePath().toString());
+            properties.put(prefix + "trustStore.type", TRUST_STORE_TYPE);
+        }
+        return properties;
     }
 }

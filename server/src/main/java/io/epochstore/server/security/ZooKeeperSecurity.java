@@ -11,10 +11,8 @@ import java.util.regex.Pattern;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.api.ACLProvider;
 import org.apache.curator.utils.ZKPaths;
-import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.client.ConnectStringParser;
-import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.data.ACL;
 import org.jspecify.annotations.Nullable;
 
@@ -56,11 +54,7 @@ public final class ZooKeeperSecurity {
                 .connectString(connectString.replaceFirst("/.*", ""))
                 .namespace(Strings.emptyToNull(chroot.substring(1)));
         if (identity != null) {
-            var client = new ZKClientConfig();
-            client.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
-            client.setProperty(ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
-            identity.toZooKeeperProperties("zookeeper.ssl.").forEach(client::setProperty);
-            builder.zkClientConfig(client);
+            builder.zkClientConfig(new ZooKeeperTlsConfig(identity.getContext()));
         }
         if (digestCredentials != null) {
             builder.authorization("digest", digestCredentials.getBytes(UTF_8));

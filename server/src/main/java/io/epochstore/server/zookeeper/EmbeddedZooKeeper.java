@@ -92,18 +92,18 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     }
 
     private static Properties createConfiguration(
-            HostAndPort address, Path stateDirectory, Ensemble ensemble, Optional<TlsIdentity> identity) {
+            HostAndPort address, Path stateDirectory, Ensemble ensemble, Optional<TlsIdentity> identity)
+            throws IOException {
         var configuration = new Properties();
         configuration.setProperty("dataDir", stateDirectory.toAbsolutePath().toString());
         String portKey = identity.isPresent() ? "secureClientPort" : "clientPort";
         configuration.setProperty(portKey + "Address", address.getHost());
         configuration.setProperty(portKey, Integer.toString(address.getPort()));
-        identity.ifPresent(tls -> {
+        if (identity.isPresent()) {
             configuration.setProperty("serverCnxnFactory", NettyServerCnxnFactory.class.getName());
             configuration.setProperty("sslQuorum", "true");
-            configuration.putAll(tls.toZooKeeperProperties("ssl."));
-            configuration.putAll(tls.toZooKeeperProperties("ssl.quorum."));
-        });
+            configuration.putAll(identity.get().exportToZooKeeper(stateDirectory.resolveSibling("authorities.jks")));
+        }
         configuration.setProperty("tickTime", "500");
         configuration.setProperty("initLimit", "40");
         configuration.setProperty("syncLimit", "10");

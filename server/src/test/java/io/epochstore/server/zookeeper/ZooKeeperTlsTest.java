@@ -1,0 +1,101 @@
+package io.epochstore.server.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.HostAndPort;
+import io.epochstore.server.security.TlsIdentity;
+import io.epochstore.server.security.ZooKeeperSecurity;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.concurrent.TimeUnit;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.retry.RetryNTimes;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** The server and the client have certificates of two authorities with one subject, as during a rotation. */
+@Isolated("ZooKeeper keeps a server's TLS settings in system properties")
+class ZooKeeperTlsTest {
+    private static final String HOST = "localhost";
+
+    private final Properties systemProperties =
+            (Properties) System.getProperties().clone();
+
+    @TempDir
+    private Path directory;
+
+    private X509Bundle oldAuthority;
+    private X509Bundle newAuthority;
+    private Path authorityFile;
+
+    @BeforeEach
+    void createAuthorities() throws Exception {
+        CertificateBuilder builder =
+                new CertificateBuilder().subject("CN=authority").setIsCertificateAuthority(true);
+        oldAuthority = builder.buildSelfSigned();
+        newAuthority = builder.buildSelfSigned();
+        authorityFile = Files.writeString(
+                directory.resolve("ca.pem"), oldAuthority.getCertificatePEM() + newAuthority.getCertificatePEM());
+    }
+
+    @AfterEach
+    void restoreSystemProperties() {
+        System.setProperties(systemProperties);
+    }
+
+    @Test
+    void clientConnectsAfterItsFilesAreRemoved() throws Exception {
+        TlsIdentity identity = issueIdentity("client", oldAuthority, HOST);
+        try (EmbeddedZooKeeper server = startServer(HOST)) {
+            Files.delete(directory.resolve("client.pem"));
+            Files.delete(authorityFile);
+
+            assertThat(tryConnect(identity, server, 60)).isTrue();
+        }
+    }
+
+    @Test
+    void clientRefusesCertificateOfAnotherHost() throws Exception {
+        try (EmbeddedZooKeeper server = startServer("other.invalid")) {
+            assertThat(tryConnect(issueIdentity("client", oldAuthority, HOST), server, 3))
+                    .isFalse();
+        }
+    }
+
+    private EmbeddedZooKeeper startServer(String certificateHost) throws Exception {
+        return EmbeddedZooKeeper.start(
+                HostAndPort.fromParts(HOST, 0),
+                directory,
+                EmbeddedZooKeeper.Ensemble.STANDALONE,
+                Optional.of(issueIdentity("server", newAuthority, certificateHost)));
+    }
+
+    private static boolean tryConnect(TlsIdentity identity, EmbeddedZooKeeper server, int timeoutSeconds)
+            throws InterruptedException {
+        try (CuratorFramework client = new ZooKeeperSecurity(identity, null)
+                .createCuratorBuilder(server.getAddress().toString())
+                .retryPolicy(new RetryNTimes(0, 0))
+                .build()) {
+            client.start();
+            return client.blockUntilConnected(timeoutSeconds, TimeUnit.SECONDS);
+        }
+    }
+
+    private TlsIdentity issueIdentity(String name, X509Bundle authority, String host) throws Exception {
+        X509Bundle bundle = new CertificateBuilder()
+                .subject("CN=" + name)
+                .addSanDnsName(host)
+                .buildIssuedBy(authority);
+        return TlsIdentity.load(
+                Files.writeString(
+                        directory.resolve(name + ".pem"), bundle.getPrivateKeyPEM() + bundle.getCertificatePEM()),
+                authorityFile);
+    }
+}
