@@ -324,12 +324,8 @@ final class EpochRecovery {
             return written.content();
         }
         List<LogKey> copies = epochRecord.snapshot().listLogCopies(key);
-        LogKey unanswered = copies.stream()
-                .filter(copy -> !store.buckets().isReachable(copy.bucket()))
-                .findFirst()
-                .orElse(key);
         throw CorruptObjectException.forMissingObject(
-                unanswered,
+                headerLoader.getQuorum().selectMissingCopy(copies),
                 "the journal of epoch " + getEpoch() + " lists it as live"
                         + (copies.size() > 1 ? ", and none of " + copies + " was found" : ""));
     }

@@ -37,7 +37,7 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
 
     @Override
     public LogKey getKey(long offset) {
-        return firstVersion.listLogCopies(offset).getFirst();
+        return loader.getQuorum().selectMissingCopy(firstVersion.listLogCopies(offset));
     }
 
     @Override
@@ -58,8 +58,8 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
         // If this contender stops before its claim, an end seal lets the next one detect the loss of the last slot.
         // With three copies, another contender may rightly end the log below a slot that this one has read.
         byte[] seal = followsContent && copies.size() == 1
-                ? Envelope.encodeEndSeal(store.clusterId(), getKey(offset))
-                : Envelope.encodeSeal(store.clusterId(), getKey(offset));
+                ? Envelope.encodeEndSeal(store.clusterId(), copies.getFirst())
+                : Envelope.encodeSeal(store.clusterId(), copies.getFirst());
         return SlotRead.readFrom(
                 store, () -> recordCopies(offset, loader.getQuorum().sealSlot(copies, seal)));
     }

@@ -14,6 +14,7 @@ import java.util.List;
 
 /** What differs between an epoch's journal and its log, for the code that scans and seals both. */
 interface SlotSequence<T> {
+    /** Returns the key by which an error names the slot at {@code offset}. */
     SystemChunkKey getKey(long offset);
 
     /** Reads and verifies slots in one round, given that those below {@code committedOffset} were committed. Blocks. */

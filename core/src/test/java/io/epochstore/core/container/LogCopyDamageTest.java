@@ -58,6 +58,31 @@ class LogCopyDamageTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void takeoverWaitsForTheUnreachableBucketOfTheOnlyCopy(int bucket) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            appendAndStop(cluster, owner, writer);
+            String suffix = ".b" + bucket;
+            cluster.getObjects().keySet().removeIf(key -> key.startsWith("c3/E1/log/O0.") && !key.endsWith(suffix));
+            buckets.loseBucket(bucket);
+            cluster.injectFault(request -> request.key().endsWith(suffix), TRANSIENT_FAILURE);
+
+            Container next = cluster.createContainer("next", CONTAINER_ID);
+            CompletableFuture<ContainerStatus> opened = next.open(TakeoverHint.NONE);
+            cluster.sleepMillis(60_000);
+            assertThat(next.getStatus().state()).isEqualTo(ContainerStatus.State.OPENING);
+
+            buckets.restoreBucket();
+            cluster.clearFaults();
+            cluster.await(opened);
+            assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+        });
+    }
+
     @Test
     void repairUsesAnIntactCopy() {
         runScenario(cluster -> {

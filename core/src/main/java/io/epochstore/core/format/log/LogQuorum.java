@@ -85,6 +85,14 @@ public record LogQuorum(
         }
     }
 
+    /** Returns the copy to name if a read found none of {@code copies}: one in an unreachable bucket, or else the first. */
+    public LogKey selectMissingCopy(List<LogKey> copies) {
+        return copies.stream()
+                .filter(copy -> !store.buckets().isReachable(copy.bucket()))
+                .findFirst()
+                .orElse(copies.getFirst());
+    }
+
     /** Waits for every reachable bucket, so that a fenced owner's copy cannot hide the seals in the others. */
     public Observation readAllCopies(List<LogKey> copies) {
         try (var requests = prepareRequests(copies, this::readCopy, _ -> {})) {
