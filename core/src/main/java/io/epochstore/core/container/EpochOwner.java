@@ -306,10 +306,12 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private void onNewVersion() {
         scope.releaseCheckpointedHeaders(versions.getCurrent().journal());
         commands.processQueue();
-        // A renewal abandons the checkpoint of the inherited log, which could then never finish under a low limit.
+        // A renewal abandons checkpoints and refuses the open chunk. Under a low limit, the inherited log could then
+        // never
+        // be checkpointed, and a chunk that needs an empty live log never be written.
         JournalState journal = versions.getCurrent().journal();
         if (journal.offset()
-                >= (journal.inheritedLog().isEmpty()
+                >= (journal.inheritedLog().isEmpty() && !log.isAwaitingCheckpoint()
                         ? journalRecordsPerEpoch
                         : ContainerConfig.DEFAULT.journalRecordsPerEpoch())) {
             journalFull.complete(null);

@@ -10,7 +10,9 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.core.write.commit.CommitSettings;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import java.time.Duration;
@@ -126,6 +128,35 @@ class LifecycleTest {
             assertThat(results.stream().map(cluster::await).toList())
                     .isEqualTo(LongStream.range(0, 300).boxed().toList());
             assertThat(container.getStatus().epoch()).isGreaterThan(2);
+        });
+    }
+
+    @Test
+    void renewalDoesNotRefuseAppendThatWaitsForCheckpoint() {
+        CommitSettings defaults = ContainerConfig.DEFAULT.commit();
+        ContainerConfig config = ContainerConfig.DEFAULT
+                .withJournalRecordsPerEpoch(16)
+                .withCommit(new CommitSettings(defaults.policy(), 1000, 4000, 64, 10_000, defaults.cachedRowCount()));
+        runScenario(config, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "x"));
+            CompletableFuture<Void> release = cluster.holdCreates("a", "/pack/");
+            CompletableFuture<Long> append = cluster.startAppend(container, writer.newAppend(2, "x".repeat(10_000)));
+            // Each audit that finds an orphan adds journal records.
+            for (long token = 1; token <= 20; token++) {
+                String orphan = new SegmentChunkKey(TestCluster.CONTAINER_ID, 1, 0, 0, token).format();
+                cluster.getObjects().put(orphan, new byte[1]);
+                var _ = container.auditNow(1, token);
+                cluster.sleepMillis(1000);
+            }
+            assertThat(append).isNotDone();
+            assertThat(container.getStatus().hint().journalOffset()).isGreaterThan(16);
+
+            release.complete(null);
+            assertThat(cluster.await(append)).isEqualTo(1);
+            cluster.sleepMillis(1000);
+            assertThat(container.getStatus().epoch()).isGreaterThan(1);
         });
     }
 

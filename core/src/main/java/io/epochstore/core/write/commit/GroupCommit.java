@@ -70,6 +70,7 @@ public final class GroupCommit implements EpochLog.Source {
         long chargedBytes;
         long payloadBytes;
         long writeNanos;
+        boolean awaitsCheckpoint;
     }
 
     public GroupCommit(
@@ -121,6 +122,11 @@ public final class GroupCommit implements EpochLog.Source {
 
     private boolean hasOpenChunk() {
         return !openBatch.isEmpty();
+    }
+
+    /** Returns whether the open chunk waits for room in the live log. */
+    public boolean isAwaitingCheckpoint() {
+        return open.awaitsCheckpoint;
     }
 
     public boolean hasRoom() {
@@ -213,7 +219,8 @@ public final class GroupCommit implements EpochLog.Source {
         if (openBatch.isEmpty()) {
             return null;
         }
-        if (isLiveLogFull()) {
+        open.awaitsCheckpoint = isLiveLogFull();
+        if (open.awaitsCheckpoint) {
             listener.onLiveLogFull();
             return null;
         }
