@@ -31,6 +31,9 @@ final class LostPublications {
     /** The table intents that were pending at a lost record, and that no surviving record has published. */
     private final Set<ChunkKey> unresolvedIntents = new LinkedHashSet<>();
 
+    /** The inputs of surviving merges, whose rows are in the outputs. */
+    private final Set<ChunkKey> mergedInputs = new HashSet<>();
+
     private final List<List<TableChunkDescriptor>> tablesAtLosses = new ArrayList<>();
     private final Set<ChunkKey> outdatedTables = new HashSet<>();
     private Supplier<Optional<ChunkKey>> reservedKeyAtLoss = Optional::empty;
@@ -76,6 +79,7 @@ final class LostPublications {
     void addSurvivingEdit(JournalEdit edit, JournalState state) {
         switch (edit) {
             case JournalEdit.ReplaceTables tables -> {
+                mergedInputs.addAll(tables.removed());
                 for (TableChunkDescriptor table : tables.added()) {
                     unresolvedIntents.remove(table.key());
                     flushLost |= tables.removed().isEmpty() && !state.intents().contains(table.key());
@@ -92,12 +96,14 @@ final class LostPublications {
 
     /**
      * Returns the inputs of the merges that a lost record has published, if their owner stopped before it recorded their
-     * collection: all of them are absent, and the merge's output is stored. Blocks.
+     * collection: all of them are absent, and the merge's output is stored or was merged again. Blocks.
      */
     Set<TableKey> inferMergedTables(TableSettings settings, Predicate<ChunkKey> isStored) {
         Optional<ChunkKey> reservedKey = reservedKeyAtLoss.get();
         if (lostRecordCount < 2
-                && unresolvedIntents.stream().noneMatch(isStored.and(key -> !reservedKey.equals(Optional.of(key))))) {
+                && unresolvedIntents.stream()
+                        .noneMatch(isStored.or(mergedInputs::contains)
+                                .and(key -> !reservedKey.equals(Optional.of(key))))) {
             return Set.of();
         }
         // Flushes during a merge append to the list from which it was planned.

@@ -9,7 +9,6 @@ import io.epochstore.core.format.layout.UploadAbandonedException;
 import io.epochstore.core.format.table.MergePlan;
 import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.state.epoch.EpochContext;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -27,16 +26,17 @@ record TableMerger(EpochContext context, TableStore tableStore, VersionSet versi
         try {
             outputs = context.rereadOnFailure(() -> mergeWithinBudget(plan, keys));
         } catch (CorruptObjectException | UploadAbandonedException _) {
-            return new MergeResult(
-                    List.of(),
-                    keys.stream()
-                            .<JournalEdit>map(JournalEdit.AbandonIntent::new)
-                            .toList());
+            return new MergeResult(List.of(), buildAbandonEdits(keys));
         }
-        List<JournalEdit> edits = new ArrayList<>();
-        edits.add(new JournalEdit.ReplaceTables(plan.getInputKeys(), outputs));
-        keys.subList(outputs.size(), keys.size()).forEach(unused -> edits.add(new JournalEdit.AbandonIntent(unused)));
-        return new MergeResult(plan.getInputKeys(), edits);
+        // If the publishing record also held these edits and were lost, a repair would take the unused keys for lost
+        // outputs.
+        versions.commitEdits(buildAbandonEdits(keys.subList(outputs.size(), keys.size())));
+        return new MergeResult(
+                plan.getInputKeys(), List.of(new JournalEdit.ReplaceTables(plan.getInputKeys(), outputs)));
+    }
+
+    private static List<JournalEdit> buildAbandonEdits(List<TableKey> keys) {
+        return keys.stream().<JournalEdit>map(JournalEdit.AbandonIntent::new).toList();
     }
 
     private List<TableChunkDescriptor> mergeWithinBudget(MergePlan plan, List<TableKey> keys) {
