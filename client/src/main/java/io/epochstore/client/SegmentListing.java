@@ -1,10 +1,13 @@
 package io.epochstore.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ListSegmentsRequest;
 import io.epochstore.protocol.v1.ListSegmentsResponse;
 import io.epochstore.protocol.v1.SegmentDescription;
@@ -38,6 +41,11 @@ final class SegmentListing {
     }
 
     Stream<SegmentInfo> streamSegments() {
+        // Encoding would replace an unpaired surrogate with a question mark, which matches other names.
+        if (!UTF_8.newEncoder().canEncode(namePrefix)) {
+            throw new RequestRefusedException(
+                    ErrorReason.INVALID_ARGUMENT, "namePrefix contains an unpaired surrogate");
+        }
         List<ContainerIterator> containers = IntStream.range(0, routes.getContainerCount())
                 .mapToObj(ContainerIterator::new)
                 .toList();

@@ -172,6 +172,13 @@ class SegmentReadTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void listingRefusesAPrefixWithAnUnpairedSurrogate() {
+        assertRefused(
+                CompletableFuture.supplyAsync(() -> client.listSegments("a" + Character.MIN_HIGH_SURROGATE)),
+                ErrorReason.INVALID_ARGUMENT);
+    }
+
+    @Test
     void listingMergesPagesOfAllContainersInByteOrder() throws Exception {
         var names = CompletableFuture.supplyAsync(
                 () -> client.listSegments("").map(SegmentInfo::name).toList());

@@ -175,7 +175,7 @@ class ProtocolTest {
                 .containsExactly(2L);
 
         call.write(SubscribeRequest.newBuilder()
-                .addLimits(SubscriptionLimit.newBuilder().setSubscriptionId(1).setLimitOffset(1))
+                .addLimits(SubscriptionLimit.newBuilder().setSubscriptionId(1).setLimitOffset(4))
                 .build());
         SubscribeResponse resumed = call.read();
         assertThat(resumed.getEventsList())

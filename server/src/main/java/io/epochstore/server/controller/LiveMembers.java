@@ -215,9 +215,11 @@ final class LiveMembers {
                 || hasUnservedDemand(member)) {
             return Availability.DEGRADED;
         }
-        // During a rolling change of credentials, failover and drain still need these members.
-        boolean refusing = refusingMembers.contains(member) && 2 * refusingMembers.size() <= entries.size();
-        return health.isCongested() || refusing ? Availability.CONGESTED : Availability.ACCEPTING;
+        // During a rolling change of credentials, failover and drain need these members if they are the majority.
+        if (refusingMembers.contains(member) && 2 * refusingMembers.size() <= entries.size()) {
+            return Availability.DEGRADED;
+        }
+        return health.isCongested() ? Availability.CONGESTED : Availability.ACCEPTING;
     }
 
     private BitSet getCredentials(long member) {

@@ -9,10 +9,11 @@ import java.util.function.Supplier;
 
 /** Charges unary queries to the budget for calls. */
 final class QueryLimiter {
-    /** The task of a query. */
-    private static final int QUERY_BYTES = 4 << 10;
+    /** The task of a query, and its first result. */
+    private static final int QUERY_BYTES = (4 << 10) + 256;
 
-    private static final int RESULT_BYTES = 256;
+    /** A further result with the longest name. */
+    private static final int RESULT_BYTES = 512;
 
     private QueryLimiter() {}
 
@@ -23,7 +24,7 @@ final class QueryLimiter {
 
     static <T> CompletableFuture<T> startQuery(
             CallMemory memory, int segmentCount, Supplier<CompletableFuture<T>> query) {
-        long bytes = QUERY_BYTES + (long) Math.max(0, segmentCount) * RESULT_BYTES;
+        long bytes = QUERY_BYTES + Math.max(0, segmentCount - 1L) * RESULT_BYTES;
         if (!memory.tryChargeWork(bytes)) {
             throw new RequestException(ErrorReason.OVERLOADED, memory.describeRefusal());
         }

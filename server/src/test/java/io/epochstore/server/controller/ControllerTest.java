@@ -3,6 +3,7 @@ package io.epochstore.server.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.HostedContainer;
@@ -196,6 +197,38 @@ class ControllerTest extends ControllerFixture {
             assertThat(countContainers(incarnation) > 0).isEqualTo(incarnation == 4);
             assertThat(assignment.getDrainedMembersList()).isEmpty();
         }
+    }
+
+    @Test
+    void drainAvoidsMemberThatLacksCredential() {
+        for (long member = 1; member <= 3; member++) {
+            byte[] bits = {(byte) (member == 3 ? 0b01 : 0b11)};
+            heartbeatEdits.put(member, heartbeat -> heartbeat.setCredentialBits(ByteString.copyFrom(bits)));
+        }
+        runForSeconds(30);
+        long expectedCount = countContainers(3);
+
+        startDrainOfMemberTwo();
+        runForSeconds(10);
+
+        assertThat(countContainers(2)).isZero();
+        assertThat(countContainers(3)).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void containerThatOnlyItsOwnerCannotReadMoves() {
+        long owner = assignment.getContainers(0).getOwner();
+        heartbeatEdits.put(
+                owner,
+                heartbeat -> heartbeat.getContainersBuilderList().stream()
+                        .filter(container -> container.getContainerId() == 0)
+                        .forEach(container -> container.setState(HostedContainer.State.FAILED)));
+
+        runForSeconds(60);
+
+        KnownBug.expectFailure(
+                "bug-node-with-wrong-reads-keeps-container",
+                () -> assertThat(assignment.getContainers(0).getOwner()).isNotEqualTo(owner));
     }
 
     @Test

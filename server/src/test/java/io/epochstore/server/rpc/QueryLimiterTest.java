@@ -37,6 +37,19 @@ class QueryLimiterTest {
                 .isCompletedWithValue("page");
     }
 
+    @Test
+    void pagesOfTheLongestNamesFitTheBudget() {
+        // A name of 255 bytes, with its string and its result.
+        int pageBytes = 1000 * 400;
+        var outage = new CompletableFuture<String>();
+        assertThatThrownBy(() -> {
+                    for (long usedBytes = 0; usedBytes < 80 << 20; usedBytes += pageBytes) {
+                        var _ = QueryLimiter.startQuery(memory, 1000, () -> outage);
+                    }
+                })
+                .isInstanceOf(RequestException.class);
+    }
+
     private CallMemory openCall() {
         return new ConnectionMemory(budgets, () -> {}).tryOpenCall(0, _ -> {}).orElseThrow();
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkNotNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
@@ -21,6 +22,7 @@ import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -38,6 +40,9 @@ import java.util.stream.Stream;
  * a rejection included, waits for a confirmation that no successor could have acknowledged more by then.
  */
 public final class SegmentQueries {
+    /** A running lookup holds a future for each run of the tables, which the charge of a listing does not cover for a whole page. */
+    private static final int MAX_CONCURRENT_ROWS = 64;
+
     private static final Comparator<String> UTF8_ORDER =
             Comparator.comparing(name -> name.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
     private static final Comparator<Map.Entry<String, Long>> NAME_ORDER = Map.Entry.comparingByKey(UTF8_ORDER);
@@ -82,12 +87,14 @@ public final class SegmentQueries {
     }
 
     private static List<SegmentInfo> listPage(Snapshot snapshot, String prefix, String afterName, int limit) {
-        List<Long> segmentIds = listSegmentIds(snapshot, prefix, afterName, limit);
-        Map<Long, SegmentState> segments = snapshot.loadSegments(segmentIds);
-        return segmentIds.stream()
-                .map(id -> checkNotNull(segments.get(id), "the named segment %s has no row", id)
-                        .toInfo())
-                .toList();
+        List<SegmentInfo> page = new ArrayList<>();
+        for (List<Long> segmentIds :
+                Lists.partition(listSegmentIds(snapshot, prefix, afterName, limit), MAX_CONCURRENT_ROWS)) {
+            Map<Long, SegmentState> segments = snapshot.loadSegments(segmentIds);
+            segmentIds.forEach(id -> page.add(checkNotNull(segments.get(id), "the named segment %s has no row", id)
+                    .toInfo()));
+        }
+        return page;
     }
 
     /** Holds at most {@code limit} names of the log while it waits for the tables, since a query is charged by its limit. */
