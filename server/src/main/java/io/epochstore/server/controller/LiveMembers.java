@@ -137,12 +137,12 @@ final class LiveMembers {
                     entry.clearExclusion();
                 }
             } else if (isUnusable(member)) {
-                recordFault(member, Exclusion.UNUSABLE, /* reached= */ false);
+                recordFault(member, Exclusion.UNUSABLE, /* mayWork= */ false);
             } else if (saturated.contains(member)
                     && !overloaded
                     && (double) getLoad(member) < MAX_SLOW_LOAD_RATIO * meanLoad
                     && isFaultLocal(member)) {
-                recordFault(member, Exclusion.SLOW, /* reached= */ false);
+                recordFault(member, Exclusion.SLOW, /* mayWork= */ false);
             }
         });
     }
@@ -152,19 +152,20 @@ final class LiveMembers {
         suspects.add(member);
     }
 
-    /** Excludes {@code member}, if it is live. If some clients use it or have {@code reached} it, it keeps its containers. */
-    void recordFault(long member, Exclusion fault, boolean reached) {
+    /** Excludes {@code member}, if it is live. If it {@code mayWork}, or some clients use it, it keeps its containers. */
+    void recordFault(long member, Exclusion fault, boolean mayWork) {
         if (!entries.containsKey(member) || isExcluded(member)) {
             return;
         }
-        if (fault == Exclusion.UNUSABLE && (reached || receivesAppends(member))) {
-            getState(member).recordFault(fault, cluster.nowNanos());
-        } else if (!selectMembers(
-                        other -> other != member && getAvailability(other).isDestination())
-                .isEmpty()) {
+        boolean keepsContainers = mayWork || (fault == Exclusion.UNUSABLE && receivesAppends(member));
+        if (!keepsContainers
+                && !selectMembers(other ->
+                                other != member && getAvailability(other).isDestination())
+                        .isEmpty()) {
             getEntry(member).setExclusion(fault);
         } else if (fault == Exclusion.STALLED
-                && !getState(member).isOnProbationAfterStall(member, cluster.nowNanos())) {
+                ? !getState(member).isOnProbationAfterStall(member, cluster.nowNanos())
+                : keepsContainers) {
             getState(member).recordFault(fault, cluster.nowNanos());
         }
     }

@@ -32,11 +32,11 @@ final class ProgressPolicy {
     /**
      * @param suspect the previous owner, or {@code NO_MEMBER} once the next owner has stalled too
      * @param needsAppend whether only a committed append is progress, since the suspect had opened the container too
-     * @param suspectReached whether clients called the suspect while its appends had stopped, so that they may just have paused
+     * @param suspectMayWork whether the suspect keeps its other containers in any case, since the evidence is weak
      * @param idleTimeout ends a trial in which no append arrives
      */
     private record Trial(
-            long suspect, Exclusion fault, boolean needsAppend, boolean suspectReached, Timer idleTimeout) {}
+            long suspect, Exclusion fault, boolean needsAppend, boolean suspectMayWork, Timer idleTimeout) {}
 
     ProgressPolicy(IntFunction<AppendArrivals> arrivals) {
         this.arrivals = arrivals;
@@ -54,6 +54,7 @@ final class ProgressPolicy {
                                     .orElse(null)));
         }
         for (long member : members.getIncarnations()) {
+            startTrialsOfFailedHandoffs(next, member, cluster);
             failOverStalledContainers(next, member, members, cluster);
             handOffStoppedContainer(next, member, members, cluster);
         }
@@ -79,10 +80,28 @@ final class ProgressPolicy {
             return Optional.of(trial);
         }
         if (owner != trial.suspect() && (report.getAppendCount() > 0 || !trial.needsAppend())) {
-            members.recordFault(trial.suspect(), trial.fault(), trial.suspectReached());
+            members.recordFault(trial.suspect(), trial.fault(), trial.suspectMayWork());
             return Optional.empty();
         }
         return Optional.of(trial).filter(_ -> !trial.idleTimeout().pollExpired(AppendArrivals.STOP_TIMEOUT, nowNanos));
+    }
+
+    /** An owner that has handed off reopens only without a target, so a drain must not choose {@code target} again at once. */
+    private void startTrialsOfFailedHandoffs(Assignment.Builder next, long target, Observation cluster) {
+        for (HostedContainer report : cluster.getReports(target)) {
+            int containerId = report.getContainerId();
+            long owner = next.getContainers(containerId).getOwner();
+            if (report.getState() == HostedContainer.State.FAILED
+                    && cluster.view().getContainer(containerId).getTarget() == target
+                    && owner != target
+                    && cluster.getHealth(owner)
+                            .findContainer(containerId)
+                            .filter(own -> own.getState() == HostedContainer.State.SERVING)
+                            .isEmpty()) {
+                trialsByContainer.putIfAbsent(
+                        containerId, new Trial(target, Exclusion.STALLED, false, true, new Timer()));
+            }
+        }
     }
 
     private void failOverStalledContainers(

@@ -83,11 +83,21 @@ class ProgressPolicyTest extends ControllerFixture {
         assertThat(countContainers(2)).isZero();
     }
 
-    @Test
-    void drainToOnlyDestinationIsCancelledIfItStallsAndLaterRepeated() {
+    @ParameterizedTest
+    @EnumSource(names = {"OPENING", "FAILED"})
+    void drainToOnlyDestinationIsCancelledIfItStallsAndLaterRepeated(HostedContainer.State state) {
         failures.put(3L, PeerHealth.Missing.REFUSED);
         runForSeconds(5);
-        targetState = HostedContainer.State.OPENING;
+        targetState = state;
+        // The owner has handed off, and serves a container again only once it has no target.
+        heartbeatEdits.put(
+                1L,
+                heartbeat -> heartbeat.getContainersBuilderList().stream()
+                        .filter(report -> assignment
+                                        .getContainers(report.getContainerId())
+                                        .getTarget()
+                                != 0)
+                        .forEach(report -> report.setState(HostedContainer.State.STOPPED)));
         heartbeatEdits.put(
                 2L,
                 heartbeat -> heartbeat.getContainersBuilderList().stream()
@@ -298,7 +308,7 @@ class ProgressPolicyTest extends ControllerFixture {
             if (owners[containerId] == member) {
                 report.setAppendCount(appendCounts[containerId])
                         .setWaitMillis(waitMillis[containerId])
-                        .setState(waitMillis[containerId] > 0 ? stalledState : HostedContainer.State.SERVING);
+                        .setState(waitMillis[containerId] > 0 ? stalledState : report.getState());
                 heartbeat.setReceivesAppends(
                         heartbeat.getReceivesAppends() || receivesAppends.test(member, containerId));
             }
