@@ -14,6 +14,8 @@ import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.Problem;
@@ -80,6 +82,31 @@ class LogCopyDamageTest {
             cluster.clearFaults();
             cluster.await(opened);
             assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+        });
+    }
+
+    /** A late contender seals the copy that was never written, and the one that its bucket has lost. */
+    @Test
+    void inheritedSlotIsReadFromItsOnlyCopyBesideTwoSeals() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            appendAndStop(cluster, owner, writer);
+            cluster.openContainer("successor").close();
+            for (int bucket : List.of(1, 2)) {
+                var copy = new LogKey(CONTAINER_ID, 1, 2, bucket);
+                assertThat(cluster.getObjects().put(copy.format(), Envelope.encodeSeal(CLUSTER.clusterId(), copy)))
+                        .isNotNull();
+            }
+
+            Container next = cluster.createContainer("next", CONTAINER_ID);
+            var _ = next.open(TakeoverHint.NONE);
+            cluster.sleepMillis(10_000);
+
+            assertThat(next.getStatus().state()).isEqualTo(ContainerStatus.State.SERVING);
+            assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+            assertThat(cluster.runFsck().problems()).isEmpty();
         });
     }
 

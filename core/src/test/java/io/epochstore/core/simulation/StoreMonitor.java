@@ -45,6 +45,9 @@ final class StoreMonitor {
     private final Set<String> storedKeys = new HashSet<>();
     private final Set<String> collectedKeys = new HashSet<>();
 
+    /** The log copies that were stored with content and not deleted, including those that the store has lost. */
+    private final Set<String> writtenLogKeys = new HashSet<>();
+
     StoreMonitor(InMemoryObjectStore objects, LostObjects lostObjects, History history, Scheduler scheduler) {
         this.scheduler = scheduler;
         this.lostObjects = lostObjects;
@@ -55,6 +58,9 @@ final class StoreMonitor {
     void observeRequest(StoreRequest request) {
         switch (request.operation()) {
             case CREATE -> {
+                if (parseKey(request.key()) instanceof LogKey copy && !isSeal(copy)) {
+                    writtenLogKeys.add(request.key());
+                }
                 if (storedKeys.add(request.key())) {
                     observeCreation(parseKey(request.key()), request.clientName());
                 }
@@ -116,6 +122,7 @@ final class StoreMonitor {
         for (String key : request.keys()) {
             if (!objects.getObjects().containsKey(key) && storedKeys.remove(key)) {
                 collectedKeys.add(key);
+                writtenLogKeys.remove(key);
                 if (permanentKeys.contains(parseKey(key))) {
                     history.addEvent(new PermanentObjectDeleted(key));
                 }
@@ -189,7 +196,7 @@ final class StoreMonitor {
                 history.countIf(range.buckets().size() > 3, RarePath.LOG_SLOT_COPIED);
                 range.streamKeys(fenced.containerId())
                         .filter(slot -> slot.listCopies(range.buckets()).stream()
-                                        .filter(copy -> storedKeys.contains(copy.format()) && !isSeal(copy))
+                                        .filter(copy -> writtenLogKeys.contains(copy.format()))
                                         .count()
                                 < 2)
                         .forEach(slot -> history.addEvent(

@@ -80,6 +80,9 @@ public record LogQuorum(
             if (findContent(requests, Slot.Written.class::isInstance, awaitsLastCopy)
                     .isEmpty()) {
                 throwUnlessAbsent(requests);
+            } else {
+                // After the loss of a copy, a contender that then loses its claim can seal a majority.
+                requests.getAnswers().values().removeIf(Slot.Sealed.class::isInstance);
             }
             return combineAnswers(requests.getAnswers(), copies.size());
         }
