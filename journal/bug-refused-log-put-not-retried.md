@@ -6,7 +6,9 @@
 
 **Cause.** The log neither repeated the refused copy nor failed the epoch, so the slot waited for the bucket that was down.
 
-**Fix.** A refused copy is repeated every 200 ms until the slot is stored. Refusals by two buckets at once still end the epoch.
+**Fix.** A refused copy is repeated every 200 ms until the slot has committed. Refusals by two buckets at once still end the epoch.
+
+**Failed attempt.** Retries first ended at two copies. Another independent model tester then stalled the slot while the journal's bucket was down.
 
 **Cost.** Five PUTs per second for each such slot.
 

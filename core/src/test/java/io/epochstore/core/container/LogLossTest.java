@@ -148,8 +148,9 @@ class LogLossTest {
         });
     }
 
-    @Test
-    void refusedCopyIsRetriedWhileAnotherBucketIsDown() {
+    @ParameterizedTest
+    @ValueSource(strings = {".b3", "/journal/"})
+    void refusedCopyIsRetriedWhileAnotherBucketIsDown(String failingKeyPart) {
         runScenario(cluster -> {
             cluster.useBuckets(1, 3);
             Container owner = cluster.openContainer("owner");
@@ -159,7 +160,7 @@ class LogLossTest {
                 if (request.key().endsWith("/log/O2.b2") && !refused.getAndSet(true)) {
                     return REJECTION;
                 }
-                return request.key().endsWith(".b3") ? TRANSIENT_FAILURE : new StoreFault.None();
+                return request.key().contains(failingKeyPart) ? TRANSIENT_FAILURE : new StoreFault.None();
             });
 
             assertThat(cluster.append(owner, writer.newAppend(1, "x"))).isZero();

@@ -245,18 +245,23 @@ public final class EpochLog implements AutoCloseable {
     /** One seal is enough to stop, and one refusal is retried: the slot could otherwise wait for a bucket that is down. */
     private void onCopyFailed(PendingChunk pending, LogKey copy, Throwable cause) {
         pending.refusingBuckets.add(copy.bucket());
-        if (closed || isStored(pending)) {
+        if (!isPending(copy)) {
             return;
         }
         if (cause instanceof FencedException || pending.refusingBuckets.size() >= majority) {
             failLog(cause);
         } else {
             executor.schedule(REFUSED_COPY_RETRY_DELAY, () -> {
-                if (!closed && !isStored(pending)) {
+                if (isPending(copy)) {
                     writeCopy(pending, copy);
                 }
             });
         }
+    }
+
+    /** A stored slot that awaits its confirmation still needs its last copy, since the journal's bucket may be down. */
+    private boolean isPending(LogKey copy) {
+        return !closed && copy.offset() >= committedOffset;
     }
 
     private boolean isStored(PendingChunk pending) {
