@@ -118,13 +118,15 @@ final class MonitoredBucket extends ForwardingObjectStore {
      * Ends a tick.
      *
      * @param required whether a current measurement is needed even of a healthy bucket
+     * @param mayCreate whether the probe also measures a PUT, which leaves an object
      */
-    void startProbeIfDue(boolean required, int idleIntervalTicks) {
+    void startProbeIfDue(boolean required, boolean mayCreate, int idleIntervalTicks) {
         ticksSinceProbe++;
         if (ticksSinceProbe >= PROBE_INTERVAL_TICKS
                 && (required || slow || getStalledTicks() >= PROBE_INTERVAL_TICKS)) {
             ticksSinceProbe = 0;
             startProbe(() -> readBytes(ClusterRecord.KEY, ByteRange.all())
+                    .filter(_ -> mayCreate)
                     .map(_ -> create(ProbeObjects.HEALTH_KEY, Unpooled.wrappedBuffer(new byte[1]))));
         } else if ((delegate instanceof VerifyingBucket ? ticksSinceProbe : reads.ticksSinceResponse())
                         % idleIntervalTicks

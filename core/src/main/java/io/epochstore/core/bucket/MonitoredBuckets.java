@@ -102,13 +102,13 @@ public final class MonitoredBuckets implements BucketDirectory {
 
     /**
      * Ticks until each added bucket is verified, or {@code timeout} has elapsed, and returns the others. For a process that
-     * does not tick otherwise. Blocks.
+     * does not tick otherwise. Writes nothing. Blocks.
      */
     public List<Integer> findUnusableBuckets(Duration timeout) {
         List<Integer> unverified = new ArrayList<>(record.listInUse());
         unverified.removeIf(index -> getEntry(index).isVerified());
         for (long tick = 0; tick < timeout.dividedBy(TICK_INTERVAL) && !unverified.isEmpty(); tick++) {
-            onTick(false);
+            runTick(/* probeAll= */ false, /* mayCreate= */ false);
             environment.scheduler().sleep(TICK_INTERVAL);
             unverified.removeIf(index -> getEntry(index).isVerified() && isReachable(index));
         }
@@ -254,6 +254,10 @@ public final class MonitoredBuckets implements BucketDirectory {
      * @param probeAll whether the caller needs proof that each bucket answers
      */
     public void onTick(boolean probeAll) {
+        runTick(probeAll, /* mayCreate= */ true);
+    }
+
+    private void runTick(boolean probeAll, boolean mayCreate) {
         BucketRecord current = record;
         List<Integer> inUse = current.listInUse();
         for (Role role : Role.values()) {
@@ -265,7 +269,9 @@ public final class MonitoredBuckets implements BucketDirectory {
                 Entry entry = getEntry(index);
                 entry.monitor()
                         .startProbeIfDue(
-                                probeAll || suspectsBucket || !entry.isVerified(), IDLE_PROBE_TICKS * inUse.size());
+                                probeAll || suspectsBucket || !entry.isVerified(),
+                                mayCreate,
+                                IDLE_PROBE_TICKS * inUse.size());
             }
         }
         if (++tickCount % RECORD_POLL_TICKS == 0 && recordPoll.isDone()) {

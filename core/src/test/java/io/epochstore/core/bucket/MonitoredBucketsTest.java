@@ -135,6 +135,19 @@ class MonitoredBucketsTest {
     }
 
     @Test
+    void commandVerifiesBucketsWithoutAProbeObject() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.LOG, List.of("a"), List.of());
+
+            assertThat(fixture.startNode().findUnusableBuckets(Duration.ofSeconds(5)))
+                    .isEmpty();
+            fixture.scheduler.sleep(Duration.ofSeconds(1));
+
+            assertThat(fixture.getObjects("a")).doesNotContainKey(ProbeObjects.HEALTH_KEY);
+        });
+    }
+
+    @Test
     void lateProbeDoesNotRestoreTheIdentityOfAnEmptiedBucket() {
         runScenario(1, fixture -> {
             fixture.editor.changeBuckets(Role.LOG, List.of("a", "b", "c"), List.of());
