@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,23 @@ class AuditTest {
 
             assertThat(cluster.findKeys("")).doesNotContainAnyElementsOf(lateKeys);
             assertThat(cluster.readAll(third, writer)).isEqualTo("data");
+        });
+    }
+
+    @Test
+    void concurrentClassificationsShareTheReadOfAnEpochRecord() {
+        runScenario(cluster -> {
+            cluster.openContainer("a").close();
+            Container second = cluster.openContainer("b");
+            cluster.await(second.collectNow());
+            IntStream.range(100, 200).forEach(offset -> cluster.getObjects().put("c3/E1/log/O" + offset, new byte[1]));
+            var readCount = new AtomicInteger();
+            cluster.store.addObserver(
+                    request -> readCount.addAndGet(request.key().equals("c3/epoch/E2") ? 1 : 0));
+
+            cluster.await(second.auditNow(1, TOKEN));
+
+            assertThat(readCount).hasValueBetween(1, 10);
         });
     }
 

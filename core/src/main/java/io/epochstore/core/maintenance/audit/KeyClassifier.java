@@ -20,7 +20,10 @@ import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.runtime.Scheduler;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,17 +39,19 @@ public final class KeyClassifier {
     private final ContainerStore store;
     private final JournalState journal;
     private final MetadataView rows;
-    private final Cache<Long, Predicate<SystemChunkKey>> sealsByEpoch = Caffeine.newBuilder()
+    private final Scheduler scheduler;
+    private final Cache<Long, CompletableFuture<Predicate<SystemChunkKey>>> sealsByEpoch = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(MAX_CACHED_EPOCHS)
             .build();
-    private final Cache<Long, Boolean> doubtfulEndsByEpoch = Caffeine.newBuilder()
+    private final Cache<Long, CompletableFuture<Boolean>> doubtfulEndsByEpoch = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(MAX_CACHED_EPOCHS)
             .build();
     private volatile @Nullable Boolean hasDamagedExtents;
 
-    public KeyClassifier(ContainerStore store, JournalState journal, MetadataView rows) {
+    public KeyClassifier(ContainerStore store, JournalState journal, MetadataView rows, Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.store = store;
         this.journal = journal;
         this.rows = rows;
@@ -83,12 +88,8 @@ public final class KeyClassifier {
         if (copy.epoch() >= journal.epoch()) {
             return false;
         }
-        Boolean doubtful = doubtfulEndsByEpoch.getIfPresent(copy.epoch());
         try {
-            if (doubtful == null) {
-                doubtful = isLogEndDoubtful(copy.epoch());
-                doubtfulEndsByEpoch.put(copy.epoch(), doubtful);
-            }
+            boolean doubtful = loadOnce(doubtfulEndsByEpoch, copy.epoch(), this::isLogEndDoubtful);
             return doubtful && !(new LogReader(store).readSlot(copy) instanceof Slot.Written);
         } catch (CorruptObjectException _) {
             return true;
@@ -143,19 +144,17 @@ public final class KeyClassifier {
     }
 
     private KeyStatus classifyDeadSlot(SystemChunkKey slot) {
-        boolean permanent =
-                slot.epoch() < journal.epoch() && getSealMatcher(slot.epoch()).test(slot);
+        boolean permanent = slot.epoch() < journal.epoch()
+                && loadOnce(sealsByEpoch, slot.epoch(), this::loadSealMatcher).test(slot);
         return permanent ? KeyStatus.PERMANENT : KeyStatus.UNREFERENCED;
     }
 
-    /** Does not use a cache loader, which would block while it holds a lock. */
-    private Predicate<SystemChunkKey> getSealMatcher(long epoch) {
-        Predicate<SystemChunkKey> matcher = sealsByEpoch.getIfPresent(epoch);
-        if (matcher == null) {
-            matcher = loadSealMatcher(epoch);
-            sealsByEpoch.put(epoch, matcher);
-        }
-        return matcher;
+    /** Concurrent calls share one load. A cache loader would block while it holds a lock. */
+    private <T> T loadOnce(Cache<Long, CompletableFuture<T>> cache, long epoch, LongFunction<T> loader) {
+        var load = new CompletableFuture<T>();
+        CompletableFuture<T> earlier = cache.asMap().putIfAbsent(epoch, load);
+        return scheduler.await(
+                earlier == null ? load.completeAsync(() -> loader.apply(epoch), Runnable::run) : earlier);
     }
 
     /** Without the successor's record any slot may be a permanent seal, until a repair has quarantined those that are. */

@@ -100,7 +100,7 @@ final class OrphanScanner {
     /** Each of {@code storedKeys} must have been seen in the store before this call: see {@link KeyClassifier}. */
     private void markOrphans(List<String> storedKeys) {
         List<KeyStatus> statuses = context.host().readDurable(version -> {
-            var classifier = new KeyClassifier(store, version.journal(), version.metadata());
+            var classifier = new KeyClassifier(store, version.journal(), version.metadata(), context.getScheduler());
             return context.lookUpInParallel("audit-classify", storedKeys, classifier::classifyKey);
         });
         List<String> unknownKeys = selectKeys(storedKeys, statuses, KeyStatus.UNKNOWN);

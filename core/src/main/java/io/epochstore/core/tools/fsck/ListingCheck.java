@@ -155,7 +155,11 @@ final class ListingCheck {
 
     private <K> Map<K, KeyStatus> classifyKeys(List<K> keys, BiFunction<KeyClassifier, K, KeyStatus> classify) {
         return inspector.runQuery(version -> {
-            var classifier = new KeyClassifier(store, version.journal(), version.metadata());
+            var classifier = new KeyClassifier(
+                    store,
+                    version.journal(),
+                    version.metadata(),
+                    context.environment().scheduler());
             Map<K, KeyStatus> statuses = new LinkedHashMap<>();
             context.mapInParallel(keys, key -> Map.entry(key, classify.apply(classifier, key)))
                     .forEach(entry -> statuses.put(entry.getKey(), entry.getValue()));
