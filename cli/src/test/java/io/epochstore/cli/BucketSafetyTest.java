@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.epochstore.cli.config.BucketOptions;
 import io.epochstore.cli.config.BucketSafetyMonitor;
@@ -40,6 +41,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every bucket gets the safety checks, however it was introduced. */
 @Timeout(120)
@@ -110,6 +113,27 @@ class BucketSafetyTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"SeaweedFS 30GB 4.18, SeaweedFS", "other, wrong checksum"})
+    void nodeRefusesAnAddedBucketWhoseServerLosesData(String serverName, String expectedFinding) throws IOException {
+        runWithBucket(
+                exchange -> {
+                    exchange.getResponseHeaders().set("Server", serverName);
+                    if (exchange.getRequestMethod().equals("GET")) {
+                        sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
+                    } else if (exchange.getRequestMethod().equals("PUT")) {
+                        exchange.getResponseHeaders().set("ETag", "\"0\"");
+                        exchange.sendResponseHeaders(200, -1);
+                    } else {
+                        sendResponse(exchange, 200, "<DeleteResult/>");
+                    }
+                },
+                uri -> {
+                    recordBucket(uri, /* unsafeAccepted= */ false);
+                    assertThatThrownBy(createMonitor(stores)::checkAllBuckets).hasMessageContaining(expectedFinding);
+                });
+    }
+
     @Test
     void bucketRecordKeepsTheAcceptanceOfEachBucket() {
         runCommand(0, "bucket", "add", formatUri("first"), "--accept-unsafe-bucket", "--store", formatUri("format"));
@@ -120,25 +144,36 @@ class BucketSafetyTest {
                 .containsExactly(true, false);
     }
 
-    /** Passes the URI of a bucket that has the key {@code cluster} and a rule that expires all objects, and denies writes. */
+    /** Passes the URI of a bucket that has a rule that expires all objects, and denies writes. */
     private static void runWithExpiringBucket(Consumer<String> scenario) throws IOException {
+        runWithBucket(
+                exchange -> {
+                    if (exchange.getRequestURI().toString().contains("?lifecycle")) {
+                        sendResponse(
+                                exchange,
+                                200,
+                                "<LifecycleConfiguration><Rule><ID>new</ID><Status>Enabled</Status>"
+                                        + "<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>");
+                    } else if (exchange.getRequestMethod().equals("GET")) {
+                        sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
+                    } else {
+                        sendResponse(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
+                    }
+                },
+                scenario);
+    }
+
+    /** Passes the URI of a bucket that has the key {@code cluster}, and whose other requests {@code handler} answers. */
+    private static void runWithBucket(HttpHandler handler, Consumer<String> scenario) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         server.createContext("/", exchange -> {
             try (exchange) {
                 exchange.getRequestBody().readAllBytes();
-                if (exchange.getRequestURI().toString().contains("?lifecycle")) {
-                    sendResponse(
-                            exchange,
-                            200,
-                            "<LifecycleConfiguration><Rule><ID>new</ID><Status>Enabled</Status>"
-                                    + "<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>");
-                } else if (!exchange.getRequestMethod().equals("GET")) {
-                    sendResponse(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
-                } else if (exchange.getRequestURI().getPath().equals("/data/" + ClusterRecord.KEY)) {
+                if (exchange.getRequestURI().getPath().equals("/data/" + ClusterRecord.KEY)) {
                     exchange.getResponseHeaders().set("Content-Range", "bytes 0-0/1");
                     sendResponse(exchange, 206, "x");
                 } else {
-                    sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
+                    handler.handle(exchange);
                 }
             }
         });

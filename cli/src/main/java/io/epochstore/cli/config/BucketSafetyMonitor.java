@@ -37,7 +37,7 @@ public final class BucketSafetyMonitor {
     private final Environment environment;
     private final Scheduler scheduler;
 
-    /** The added buckets whose creates are atomic. Confined to the monitoring task. */
+    /** The added buckets whose server, checksums and creates have passed their checks. Confined to the monitoring task. */
     private final Set<String> verifiedUris = new HashSet<>();
 
     private BucketRecord latest;
@@ -62,6 +62,7 @@ public final class BucketSafetyMonitor {
                         () -> checkBucket(entry, bucket -> {
                             // An entry of format 3 does not record whether the operator has accepted its settings.
                             if (entry.storeId() == null) {
+                                safety.verifyServers(bucket);
                                 safety.verifyLifecycleRules(bucket);
                             } else {
                                 safety.verifySettings(bucket, ClusterRecord.KEY);
@@ -90,6 +91,10 @@ public final class BucketSafetyMonitor {
             }
             if (!verifiedUris.contains(entry.uri())) {
                 checkBucket(entry, bucket -> {
+                    if (!entry.unsafeAccepted()) {
+                        safety.verifyServers(bucket);
+                        safety.verifyChecksums(bucket);
+                    }
                     bucket.verifyAtomicCreate();
                     verifiedUris.add(entry.uri());
                 });

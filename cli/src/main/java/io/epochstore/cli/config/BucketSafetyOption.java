@@ -61,6 +61,20 @@ public final class BucketSafetyOption {
         }
     }
 
+    /** Throws if the server of a bucket of {@code stores} is known to lose data. Only reads. Blocks. */
+    void verifyServers(S3Stores stores) {
+        if (!unsafeBucketAccepted) {
+            verifyFindings(stores.findUnsafeServers());
+        }
+    }
+
+    /** Throws if a bucket of {@code stores} accepts a PUT with a wrong checksum. Blocks. */
+    void verifyChecksums(S3Stores stores) {
+        if (!unsafeBucketAccepted) {
+            verifyFindings(stores.findIgnoredChecksums());
+        }
+    }
+
     private void verifyFindings(List<String> findings) {
         checkArgument(
                 findings.isEmpty() || unsafeBucketAccepted,
