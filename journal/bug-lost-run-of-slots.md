@@ -17,4 +17,6 @@ Detecting every run needs a listing, which a takeover must not make, or 544 GETs
 **Failed attempt.** The first version made container seed 537 exceed the simulator's event limit. There, 200 contenders wait for an outage and then claim an epoch
 each, and `fsck` made two table lookups for each of their marks. It now makes none for a slot, which cut a check from 240,000 events to 50,000.
 
+It also took a 403 for the next epoch record as damage, and then deleted the proofs; an independent model tester saw that in the code. Those slots now stay marked.
+
 **Tests.** `LostTailTest`, with an expected failure for the open part; `model/lost_run.pml`; the mutant `collect-loss-proof`.

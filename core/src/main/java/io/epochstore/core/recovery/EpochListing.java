@@ -55,7 +55,7 @@ public final class EpochListing {
     public ListedEpoch findHighestEpoch() {
         BucketRecord bucketRecord = store.buckets().getRecord();
         if (bucketRecord.getBucketCount() == 1) {
-            return ListedEpoch.NONE;
+            return new ListedEpoch(0, restoreAccepted);
         }
         Set<Integer> largeBuckets = new ConcurrentSkipListSet<>();
         forEachInParallel(bucketRecord.listInUse().stream().filter(this::isActive), bucket -> {

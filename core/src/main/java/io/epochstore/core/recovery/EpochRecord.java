@@ -52,6 +52,9 @@ public record EpochRecord(
         long lastSkippedEpoch) {
     public static final long ALL_SLOTS = Long.MAX_VALUE;
 
+    /** The {@link #repairedLogEnd} if the last slots may have been collected after a checkpoint whose record is lost. */
+    public static final long UNKNOWN_LOG_END = ALL_SLOTS - 1;
+
     private static final int JOURNAL_SEAL_COUNT_TAG = 1;
     private static final int RESERVED_UNTIL_TAG = 2;
     private static final int SEALS_TAG = 4;
@@ -174,18 +177,21 @@ public record EpochRecord(
                 .map(bytes -> decode(store.clusterId(), key, bytes)));
     }
 
-    /** Reads the record of an {@code epoch} that was claimed. Returns empty if it stays absent or corrupt. Blocks. */
+    /** Reads the record of an {@code epoch} that was claimed. Returns empty if it stays absent or corrupt, and throws if it is refused. Blocks. */
     public static Optional<EpochRecord> readUnlessDamaged(ContainerStore store, long epoch) {
         try {
             return Optional.of(store.rereadOnFailure(() -> read(store, epoch)
                     .orElseThrow(() -> CorruptObjectException.forMissingObject(
                             new EpochKey(store.containerId(), epoch), "epoch records are permanent"))));
         } catch (CorruptObjectException damage) {
+            if (damage.isRefused()) {
+                throw damage;
+            }
             return Optional.empty();
         }
     }
 
-    /** Like {@link #readUnlessDamaged}, but does not wait for an absent record. */
+    /** Returns empty if the record of {@code epoch} is absent, corrupt or refused. Does not wait for an absent one. */
     public static Optional<EpochRecord> readIfIntact(ContainerStore store, long epoch) {
         try {
             return read(store, epoch);

@@ -34,8 +34,14 @@ public record SupersededEpoch(ContainerStore store, EpochRecord successor) {
         return !repairs.isEmpty() && repairs.getLast().snapshot().epoch() == latestEpoch && !hasSealedSegments(repairs);
     }
 
-    /** Returns the first seal of the journal and of the log. A handoff has none, since the owner itself stated the ends. */
+    /**
+     * Returns the first seal of the journal and of the log, if a slot above them can prove a loss. A handoff has none, since the
+     * owner itself stated the ends. Before a skipped epoch, the operator has accepted that those slots are discarded.
+     */
     public List<SystemChunkKey> listSealedEnds() {
+        if (successor.isSkipped()) {
+            return List.of();
+        }
         return Stream.of(ObjectKind.JOURNAL, ObjectKind.LOG)
                 .flatMap(kind -> successor.getPermanentSeals().stream()
                         .filter(seal -> seal.kind() == kind && seal.epoch() == getEpoch())

@@ -3,6 +3,7 @@ package io.epochstore.core.recovery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
@@ -412,10 +413,14 @@ public final class Takeover {
 
     private RecoveredState claimNextEpoch(String ownerId, TakeoverHint hint, Duration reservation) {
         Optional<EpochRecovery> latest = findEpochToSeal(hint);
-        long lastSkippedEpoch = Math.max(
-                hint.listedEpoch().restoreAccepted() ? hint.listedEpoch().epoch() : 0,
-                latest.map(recovery -> recovery.getEpochRecord().lastSkippedEpoch())
-                        .orElse(0L));
+        long lastSkippedEpoch = latest.map(recovery -> recovery.getEpochRecord().lastSkippedEpoch())
+                .orElse(0L);
+        if (hint.listedEpoch().restoreAccepted()) {
+            // At least one skipped record follows the restored epoch, and shows that the slots above its ends are
+            // discarded.
+            long nextEpoch = latest.map(recovery -> recovery.getEpoch() + 1).orElse(0L);
+            lastSkippedEpoch = Longs.max(lastSkippedEpoch, hint.listedEpoch().epoch(), nextEpoch);
+        }
         SealedEpoch previous = latest.map(recovery -> sealEpoch(recovery, hint)).orElse(null);
         long timeMillis = store.getTimeMillis(environment.clock());
         EpochRecord epochRecord = previous == null

@@ -91,6 +91,33 @@ class RestoreTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"1", "3"})
+    void acceptedRestoreDiscardsTheLaterSlotsOfTheRestoredEpoch(int logBucketCount) {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, logBucketCount);
+            Container owner = cluster.openContainer("original");
+            TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+            cluster.append(owner, writer.newAppend(1, "restored;"));
+            cluster.await(owner.collectNow());
+            Map<String, byte[]> formatBucket = Maps.filterKeys(cluster.getObjects(), key -> LAYOUT.locate(key) == 0);
+            Map<String, byte[]> backup = Map.copyOf(formatBucket);
+            // The three surviving slots lie between two probes of the takeover.
+            for (int sequence = 2; sequence <= 80; sequence++) {
+                cluster.append(owner, writer.newAppend(sequence, "old;"));
+                if (sequence == 77) {
+                    cluster.await(owner.collectNow());
+                }
+            }
+            owner.close();
+            cluster.sleepMillis(1000);
+            formatBucket.clear();
+            formatBucket.putAll(backup);
+
+            assertOnlyNewAppendsFollow(cluster, startWithoutEvidence(cluster, /* restoreAccepted= */ true), writer);
+        });
+    }
+
     @Test
     void restoreThatIsNotAcceptedWritesNothing() {
         runScenario(cluster -> {

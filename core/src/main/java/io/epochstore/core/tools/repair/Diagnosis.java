@@ -10,6 +10,7 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.LossProof;
 import io.epochstore.core.recovery.SupersededEpoch;
 import io.epochstore.core.tools.fsck.Fsck;
@@ -119,6 +120,9 @@ final class Diagnosis {
         damage.keySet().stream()
                 .flatMap(key -> LossProof.asSlot(key).stream())
                 .filter(this::isPermanentSeal)
+                .filter(end -> context.readEpochRecord(end.epoch() + 1)
+                        .filter(EpochRecord::isSkipped)
+                        .isEmpty())
                 .filter(end -> LossProof.findFirst(store, end, LossProof.listSlotsAbove(store, end))
                         .isPresent())
                 .forEach(lostEnds::add);

@@ -38,8 +38,8 @@ final class LogReplay {
         this.output = output;
     }
 
-    void replayLog(LogSalvage log, SurvivingRows rows, long checkpointedEnd) {
-        replayedEnd = Math.max(checkpointedEnd, log.getSlots().getProvenOffset());
+    void replayLog(LogSalvage log, SurvivingRows rows, JournalSalvage journal, TableSalvage tables) {
+        replayedEnd = Math.max(journal.getCheckpointedLogEnd(), log.getSlots().getProvenOffset());
         nextSerial = rows.getNextSerial();
         lastCommitTimeMillis = rows.getLastCommitTimeMillis();
         boolean mayBeUncommitted = false;
@@ -56,14 +56,19 @@ final class LogReplay {
                     } else {
                         replayChunk(chunk);
                         endsWithLoss = false;
-                        if (log.getSlots()
-                                .listCopies(replayedEnd)
-                                .contains(chunk.header().key())) {
-                            replayedEnd++;
+                        if (chunk.header().key().epoch() == journal.getState().epoch()) {
+                            replayedEnd =
+                                    Math.max(replayedEnd, chunk.header().key().offset() + 1);
                         }
                     }
                 }
             }
+        }
+        // The checkpoint of a lost record may have collected the last slots, and its tables do not say how many.
+        if (!journal.isLogStartExact(journal.getState().epoch())
+                && tables.hasUndecidedChunk()
+                && lastCommitTimeMillis == rows.getLastCommitTimeMillis()) {
+            replayedEnd = EpochRecord.UNKNOWN_LOG_END;
         }
         context.getLostEnds().forEach(this::addLostChunk);
         addSuspectIntervals();

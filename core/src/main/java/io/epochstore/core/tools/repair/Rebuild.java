@@ -81,7 +81,7 @@ final class Rebuild {
         segments = new SegmentDrafts(tables);
         rows = new SurvivingRows(tables, codec, segments, writers, output);
         replay = new LogReplay(context, segments, writers, output);
-        replay.replayLog(log, rows, journal.getCheckpointedLogEnd());
+        replay.replayLog(log, rows, journal, tables);
         segments.deleteSupersededSegments();
         segments.distrustAgeLimits();
         disposal = new Disposal(context, journal, tables, rows, inventory);

@@ -10,14 +10,19 @@ import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.journal.JournalEdit;
+import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.util.List;
@@ -145,6 +150,74 @@ class LostTailTest {
         });
     }
 
+    @Test
+    void repairOfAPipelinedChunkSatisfiesTheEvidence() {
+        runScenario(0, cluster -> {
+            RepairCluster.Node owner = cluster.startServingNode();
+            Container container = owner.container();
+            long segmentId = cluster.await(container.createSegment("truck", RetentionPolicy.KEEP_ALL, 0))
+                    .segmentId();
+            var writer = new ModelSegment.Writer(new WriterKey(segmentId, new UUID(0, 1)));
+            long generation = cluster.openWriter(container, writer.key).generation();
+            var release = new CompletableFuture<Void>();
+            cluster.store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.CREATE
+                    ? new StoreFault.Hold(request.key().contains("/log/") ? release : new CompletableFuture<>())
+                    : new StoreFault.None());
+            CompletableFuture<?> creation = container.createSegment("other", RetentionPolicy.KEEP_ALL, 0);
+            cluster.sleepMillis(300);
+            CompletableFuture<Long> append = RepairCluster.startAppend(container, writer.newAppend(generation, 1, "x"));
+            cluster.sleepMillis(300);
+            release.complete(null);
+            cluster.await(CompletableFuture.allOf(creation, append));
+            TakeoverHint evidence = container.getStatus().hint();
+            owner.process().kill();
+            cluster.store.setFaultInjector(_ -> new StoreFault.None());
+            cluster.sleepMillis(1000);
+            LogKey logEnd = cluster.recoverVersion().getLogEnd();
+            findKeysBefore(cluster, logEnd.withOffset(logEnd.offset() - 1), 1)
+                    .forEach(key -> requireNonNull(cluster.getObjects().get(key))[0] ^= 1);
+
+            assertThat(cluster.runRepair()).isNotEmpty();
+
+            assertSegmentIsOpen(cluster, evidence, segmentId, 1);
+        });
+    }
+
+    @Test
+    void repairOfTheLastCheckpointRecordSatisfiesTheEvidence() {
+        runScenario(0, cluster -> {
+            CrashedOwner owner = appendAndCrash(cluster, 1, /* checkpointsEachAppend= */ true);
+            var store = new ContainerStore(
+                    cluster.store.getBackingStore(),
+                    RepairCluster.CLUSTER.clusterId(),
+                    owner.journalEnd().containerId());
+            List<String> keys = findKeysBefore(cluster, owner.journalEnd(), (int)
+                            owner.journalEnd().offset())
+                    .stream()
+                    .filter(key -> JournalRecord.readSlot(store, (JournalKey)
+                                            ChunkKey.parse(key).orElseThrow())
+                                    instanceof Slot.Written<JournalRecord> written
+                            && written.content() instanceof JournalRecord.Delta delta
+                            && delta.edits().stream().anyMatch(LostTailTest::showsLogEnd))
+                    .toList();
+            keys.forEach(key -> requireNonNull(cluster.getObjects().get(key))[0] ^= 1);
+
+            assertThat(cluster.runRepair()).isNotEmpty();
+
+            assertSegmentIsOpen(cluster, owner.evidence(), owner.segmentId(), 1);
+        });
+    }
+
+    private static boolean showsLogEnd(JournalEdit edit) {
+        return edit instanceof JournalEdit.AdvanceLog
+                || (edit instanceof JournalEdit.RemoveGarbage removal && removal.firstKey() instanceof LogKey);
+    }
+
+    private static void assertSegmentIsOpen(RepairCluster cluster, TakeoverHint hint, long segmentId, long length) {
+        assertThat(cluster.await(cluster.startNode(hint).container().getSegmentInfo(segmentId)))
+                .matches(info -> !info.sealed() && info.length() == length, "open with length " + length);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {25, 28, 31})
     void runOfLostLogSlotsWithinTheWindowStopsTheTakeover(int lostCount) {
@@ -196,6 +269,25 @@ class LostTailTest {
             runRepair(cluster, List.of(), /* releaseQuarantine= */ true);
             cluster.await(cluster.startServingNode().container().collectNow());
             assertThat(cluster.getObjects().keySet()).doesNotContainAnyElementsOf(survivors);
+        });
+    }
+
+    @Test
+    void refusedEpochRecordKeepsTheSlotsThatProveALoss() {
+        runScenario(0, cluster -> {
+            CrashedOwner owner =
+                    appendAndCrash(cluster, UNDETECTED_RUN_LENGTH + SURVIVOR_COUNT, /* checkpointsEachAppend= */ false);
+            SystemChunkKey firstLost = loseUndetectedRun(cluster, owner, /* inJournal= */ false);
+            Container container = cluster.startServingNode().container();
+            cluster.store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.READ
+                            && request.key().endsWith("/epoch/E2")
+                    ? new StoreFault.Fail(ObjectStoreException.Kind.REJECTED)
+                    : new StoreFault.None());
+            cluster.sleepMillis(60_000);
+            cluster.store.setFaultInjector(_ -> new StoreFault.None());
+            cluster.await(container.auditNow(Format.FIRST_EPOCH));
+
+            assertFsckReports(cluster, firstLost);
         });
     }
 
