@@ -111,6 +111,14 @@ final class SlotDisposal {
                     .forEach(
                             seal -> disposal.keepPermanently(seal, "the lost " + successor + " may name it as a seal"));
         }
+        // No record has marked the journal of that epoch. The slots below its seals fence nobody.
+        journal.getSeals().tailSet(journal.getProvenOffset()).stream()
+                .limit(1)
+                .flatMap(firstSeal -> journal.getStoredOffsets().headSet(firstSeal).stream())
+                .filter(offset -> offset != JournalState.FIRST_SLOT
+                        && journal.findContent(offset).isPresent())
+                .flatMap(offset -> journal.listCopies(offset).stream())
+                .forEach(disposal::discardObject);
     }
 
     private EpochKey getSuccessorKey(long epoch) {

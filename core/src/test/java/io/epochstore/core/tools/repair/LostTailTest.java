@@ -14,6 +14,7 @@ import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
@@ -205,6 +206,19 @@ class LostTailTest {
             assertThat(cluster.runRepair()).isNotEmpty();
 
             assertSegmentIsOpen(cluster, owner.evidence(), owner.segmentId(), 1);
+        });
+    }
+
+    @Test
+    void repairOfTheNextEpochRecordLeaksNoJournalRecord() {
+        runScenario(0, cluster -> {
+            CrashedOwner owner = appendAndCrash(cluster, 2, /* checkpointsEachAppend= */ true);
+            var nextRecord = new EpochKey(owner.logEnd().containerId(), 2);
+
+            assertThat(runRepair(cluster, List.of(nextRecord), /* releaseQuarantine= */ false))
+                    .isNotEmpty();
+
+            assertThat(cluster.runFsck().problems()).isEmpty();
         });
     }
 
