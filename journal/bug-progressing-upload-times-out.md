@@ -3,10 +3,12 @@
 Found by an independent model tester of the clients.
 200 MB over 10 Mbit/s ended with exit code 6 after 162 MB.
 
-**Cause.** An append's timeout ran from its submission, behind up to 256 MiB of its own writer.
+**Cause.** An append's timeout runs from its submission, and an upload submitted up to 256 MiB at once.
 
-**Fix.** Each acknowledgement restarts the timeout of the writer's later appends. That of a resend does not: a first version counted it, and failed the check that a wait for resends is bounded.
+**Fix.** `SegmentOutputStream` and `segment append` keep a window of appends, which grows only while they are acknowledged within a quarter of the timeout.
 
-**Cost.** An append can take longer than the request timeout while its writer progresses.
+**Failed attempt.** Restarting the timeout at each acknowledgement let requests outlast it, which failed `EveryCallGetsAResult` in 7 of 4,000 cluster seeds.
 
-**Test.** `CongestionTest.acknowledgementRestartsTimeoutOfLaterAppends`.
+**Cost.** An upload starts with 4 MiB in flight, and needs several round trips to reach its full rate. It blocks earlier in an outage. A link that suddenly slows by more than half can still cause a timeout.
+
+**Test.** `UploadWindowTest`, and `CongestionTest.streamWaitsForAcknowledgementsInsteadOfFillingTheBuffer`.

@@ -58,11 +58,8 @@ final class PendingAppend {
         }
     }
 
-    /** Each acknowledgement of new bytes of the writer restarts the timeout. */
     boolean hasTimedOut(long timeoutNanos, long nowNanos) {
-        return timeoutStarted
-                && nowNanos - timeoutStartNanos > timeoutNanos
-                && nowNanos - writer.getLastProgressNanos() > timeoutNanos;
+        return timeoutStarted && nowNanos - timeoutStartNanos > timeoutNanos;
     }
 
     boolean isResolved() {

@@ -89,6 +89,7 @@ public final class SegmentOutputStream extends OutputStream {
             return;
         }
         try {
+            writer.awaitUploadWindow();
             CompletableFuture<AppendResult> result =
                     writer.append(ByteString.copyFrom(buffer.duplicate().flip()));
             buffer.clear();

@@ -166,6 +166,15 @@ public final class SegmentWriter implements AutoCloseable {
                         session.fail(new UnavailableException("writer %s was aborted".formatted(session.writerId))));
     }
 
+    /**
+     * Blocks while so many appends are unacknowledged that a further one might reach its request timeout behind them. Call it
+     * before each append of an upload that is faster than the network.
+     */
+    public void awaitUploadWindow() {
+        EventLoop loop = pipeline.getLoop();
+        loop.awaitResult(CompletableFuture.allOf().thenComposeAsync(unused -> session.whenUploadWindowOpens(), loop));
+    }
+
     private CompletableFuture<AppendResult> reserveAndSubmit(ByteString payload, long expectedOffset) {
         validatePayload(payload);
         if (pipeline.getBuffer().tryReserve(session.bufferAccount, payload.size())) {

@@ -20,6 +20,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -55,13 +56,17 @@ final class WriterSession {
     private boolean bulkWriter;
     private long windowBytes;
     private long acknowledgedSequence;
-    private long lastProgressNanos;
 
     /** Whether the pipeline lists this writer as active. */
     private boolean active;
 
     private boolean resendScheduled;
     private @Nullable Long callbackWaitStartNanos;
+
+    /** Null unless the writer is used for an upload. */
+    private @Nullable UploadWindow uploadWindow;
+
+    private @Nullable CompletableFuture<Void> uploadWindowOpening;
 
     /** When the oldest append first entered a queue, if it has been withdrawn since. */
     private @Nullable Long firstAttemptNanos;
@@ -89,7 +94,6 @@ final class WriterSession {
         this.generation = opened.getGeneration();
         this.lastSequenceAtOpen = opened.getLastSequence();
         this.acknowledgedSequence = firstSequence - 1;
-        this.lastProgressNanos = pipeline.getLoop().nanoTime();
         this.deliveringSequence = firstSequence - 1;
         this.deliveredSequence = firstSequence - 1;
     }
@@ -205,11 +209,6 @@ final class WriterSession {
         queue.addAppend(append);
     }
 
-    /** Returns the time of the latest acknowledgement of new bytes, or else of the opening. */
-    long getLastProgressNanos() {
-        return lastProgressNanos;
-    }
-
     /** Returns whether every earlier append of this writer is acknowledged. */
     boolean isOldest(PendingAppend append) {
         return append.sequence == acknowledgedSequence + 1;
@@ -233,12 +232,15 @@ final class WriterSession {
     }
 
     void acknowledgeOldest(long offset) {
+        if (uploadWindow != null) {
+            long lateNanos = TimeUnit.NANOSECONDS.convert(pipeline.getTimeout()) / UploadWindow.TIMEOUT_DIVISOR;
+            uploadWindow.recordAcknowledgement(
+                    window.size() + backlog.size(),
+                    window.element().hasTimedOut(lateNanos, pipeline.getLoop().nanoTime()));
+        }
         PendingAppend append = window.remove();
         windowBytes -= append.sizeBytes;
         acknowledgedSequence = append.sequence;
-        if (append.sequence > lastSequenceAtOpen) {
-            lastProgressNanos = pipeline.getLoop().nanoTime();
-        }
         firstAttemptNanos = null;
         resolveAppend(append, () -> {
             startDelivery(append.sequence);
@@ -246,6 +248,28 @@ final class WriterSession {
             deliveredSequence = append.sequence;
         });
         fillWindow();
+        reportUploadWindow();
+    }
+
+    /** Completes when the {@link UploadWindow} has room, as it has after a failure. */
+    CompletableFuture<Void> whenUploadWindowOpens() {
+        if (uploadWindow == null) {
+            uploadWindow = new UploadWindow();
+        }
+        if (uploadWindowOpening == null || uploadWindowOpening.isDone()) {
+            uploadWindowOpening = new CompletableFuture<>();
+        }
+        CompletableFuture<Void> opening = uploadWindowOpening;
+        reportUploadWindow();
+        return opening;
+    }
+
+    private void reportUploadWindow() {
+        if (uploadWindow != null
+                && uploadWindowOpening != null
+                && uploadWindow.hasRoom(window.size() + backlog.size())) {
+            uploadWindowOpening.complete(null);
+        }
     }
 
     /**
@@ -299,6 +323,7 @@ final class WriterSession {
         }
         window.clear();
         backlog.clear();
+        reportUploadWindow();
     }
 
     private boolean isPossiblyApplied(PendingAppend append) {

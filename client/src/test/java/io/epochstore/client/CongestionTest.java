@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -52,23 +53,20 @@ class CongestionTest extends ScriptedClusterFixture {
     }
 
     @Test
-    void acknowledgementRestartsTimeoutOfLaterAppends() throws Exception {
-        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
-        var results = submitAppends(writer, 2);
-        var sent = nodeA.takeAppends(2);
-        long beforeAcknowledgementNanos = System.nanoTime();
-        sent.get(0).acknowledge(0);
-        results.get(0).join();
+    void streamWaitsForAcknowledgementsInsteadOfFillingTheBuffer() throws Exception {
+        var stream = new SegmentOutputStream(openWriter(nodeA, SEGMENT_ID));
+        var upload = new Thread(new FutureTask<>(() -> {
+            stream.write(new byte[16 << 20]);
+            return null;
+        }));
 
-        AppendPipeline pipeline = client.getAppendPipeline();
-        CompletableFuture.runAsync(
-                        () -> pipeline.getQueue(0, Connection.APPEND_INDEX)
-                                .expireAppends(Duration.ZERO, beforeAcknowledgementNanos),
-                        pipeline.getLoop())
-                .join();
-        sent.get(1).acknowledge(9);
+        upload.start();
+        ReceivedAppend first = nodeA.takeAppend();
+        upload.join(1000);
+        assertThat(upload.isAlive()).isTrue();
 
-        assertThat(results.get(1).join().offset()).isEqualTo(9);
+        first.refuse(ErrorReason.SEGMENT_SEALED);
+        upload.join();
     }
 
     @Test

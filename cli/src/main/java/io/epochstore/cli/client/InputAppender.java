@@ -76,6 +76,7 @@ final class InputAppender {
                 if (read.join().isEmpty()) {
                     break;
                 }
+                writer.awaitUploadWindow();
                 submitAppend(read.join());
             }
         } catch (CompletionException readFailure) {
