@@ -3,7 +3,7 @@
 Each file records a design decision or an investigation: the problem, the options with their measurements, and what failed. An
 entry describes the code of its time, so its names and figures may be outdated. The [manual](../README.md#documentation) is current.
 
-Each `bug-*.md` file describes one bug. The [known issues](../README.md#known-issues) list those that are open.
+Each `bug-*.md` file describes one bug. The [known issues](../README.md#known-issues) list those that are open, and the [verdicts](verdicts.md) cover every fault that was recorded earlier.
 
 | Area | Entries |
 |---|---|

@@ -1,0 +1,103 @@
+# Verdicts on the recorded bugs
+
+One verdict for each fault, limit and gap that the journal, the documents and the history recorded at commit dd8c34d9. A model wrote the table
+from the bug files, the tests and the commits, and reran no reproduction for it. "Not tried" means that no attempt to reproduce or fix the entry is
+recorded since that commit. A missing feature or a missed speed target is no bug. No entry has the verdict "not reproduced".
+
+| Entry | Verdict | Evidence or reason |
+|---|---|---|
+| **Lost data** | | |
+| Lost last log chunk | [Open](bug-lost-last-log-chunk.md) | Reproduced. Three log buckets prevent it |
+| Recent copy serves after a crash of all nodes | Partly open | [Fixed](bug-outdated-copy-serves.md) at another endpoint, [open](bug-snapshot-at-original-endpoint.md) at the original's URI |
+| Old copy serves with an empty ZooKeeper | Partly open | The same two files |
+| Cluster on a copy uses the original's added buckets | Partly open | [Fixed](bug-snapshot-uses-original-buckets.md), [except at the original's URI](bug-snapshot-at-original-endpoint.md) |
+| Lost permanent log seal | [Fixed](bug-lost-log-seal.md) | Open together with a second loss in the journal |
+| Two owners of one epoch | [Open](bug-two-owners-after-two-losses.md) | Reproduced in a simulated test |
+| Replaced epoch record unprotects seals | [Fixed](bug-replaced-record-unprotects-seals.md) | |
+| Run of lost slots passes for the end | [Partly open](bug-lost-run-of-slots.md) | Fixed up to 32 log slots. A longer run is reported, but offsets are reused |
+| Distributed MinIO passes the store check behind a proxy | Open | Not tried |
+| Bucket settings are checked only at start-up | [Fixed](bug-unchecked-buckets.md) | Except for a bucket that is accepted as unsafe |
+| Tools read one copy of a damaged extent | [Fixed](bug-repair-ignores-intact-copies.md) | |
+| `repair` makes a temporary absence permanent | Open | Not tried |
+| `repair` does not report every lost row | Partly open | [Fixed](bug-repair-restores-outdated-rows.md) for most single records, [open](bug-repair-hides-lost-table-chunk.md) for several |
+| Retention continues after an acknowledged pause | [Fixed](bug-truncation-after-pause.md) | |
+| Older resumption supersedes a retention pause | Partly open | [A superseded pause now fails](bug-truncation-after-pause.md). A pause by a build before 0.1.0, after a rollback, was not tried |
+| Two equally wrong clocks | [Partly open](bug-shared-clock-error.md) | Open for a node that gets its first container after the step |
+| **Wrong answers** | | |
+| Stale read after two wrong 404s | [Fixed](bug-next-epoch-probed-by-one-key.md) | It now takes three wrong responses, for two keys |
+| Other probes of the next epoch trust one GET | [Fixed](bug-next-epoch-probed-by-one-key.md) | |
+| `repair` restores a deleted segment | [Fixed](bug-repair-restores-deleted-segment.md) | |
+| Old resend with another payload succeeds | [Open](bug-expired-resend-not-compared.md) | Reproduced |
+| Refusal of a call that applied | [Fixed](bug-refusal-of-applied-call.md) | |
+| Lookup by time skips appends | [Fixed](bug-late-commit-dated-early.md) | |
+| `FindOffset` as an end bound omits records | No bug | It rounds down, as documented. An upper bound is a missing feature |
+| Inexact damage status | Open | Not tried |
+| `gc status` omits deleted bytes in shared packs | Open | Not tried |
+| False critical alert, and a killed node missing from the status | Open | Not tried |
+| One lookup by time differed between two old commits | Open | Not tried; its seed is unknown. It skipped nothing |
+| **Crashes and hangs** | | |
+| Starting node exits on temporary store errors | [Fixed](bug-starting-node-exits.md) | |
+| Heap with all budgets full | Open | Not tried. [One table merge](bug-many-names-exhaust-heap.md) is known to exhaust it |
+| Takeovers wait for memory without a bound | [Open](bug-takeover-waits-for-memory.md) | Reproduced |
+| Surviving 0.1.0 process blocks containers | Open | Reproduced on real processes; no fix tried |
+| Calls exceed 30 s after a restart of all nodes | Open | Not tried |
+| One damaged table block stops all mutations of a container | Open | Not tried |
+| Node that alone gets wrong reads keeps its containers | [Open](bug-node-with-wrong-reads-keeps-container.md) | Reproduced |
+| Temporary 404s fail reads and end a starting node | Partly open | [Fixed](bug-starting-node-exits.md) for the start. Reads were not tried |
+| Bucket outage stops containers and their takeovers | Partly open | [Fixed](bug-epoch-probes-wait-for-other-buckets.md) for containers with nothing in it, otherwise [open](bug-bucket-outage-stops-takeovers.md) |
+| No failover during a bucket fault | [Fixed](bug-no-failover-during-bucket-outage.md) | |
+| Large batch is refused indefinitely | Open | No fix tried. [A similar livelock with renewals](bug-renewal-refuses-waiting-chunk.md) is fixed |
+| One simulated repair never ended | Open | Not tried; its seed is unknown |
+| `flush` and `close` deadlock under a callback's lock | Open | Not tried. Only [composed futures](bug-composed-join-deadlocks.md) are now detected |
+| Unavailable container blocks a client's other large appends | Open | Not tried |
+| No takeover while ZooKeeper is down | Open | Not tried |
+| Paused owner delays a takeover by 30 s on MinIO | Open | [Two locks no longer add up](bug-minio-locks-add-up.md); one still delays it |
+| Healthy nodes fail over under congestion | Open | Not tried |
+| Slow inbound link, and other late detections | Open | Not tried |
+| Move of a hot container stalls appends for 7 s | No bug | A missed latency target, within the bound of 30 s. Not traced |
+| One append of 51 s on an overloaded machine | Open | Not tried |
+| Compaction repeats a PUT that times out | [Fixed](bug-compaction-repeats-timed-out-put.md) | |
+| Late clock keeps expired store credentials | Open | Not tried |
+| Two benchmark runs failed without compact object headers | Open | Not tried. The launcher sets that option |
+| **Security** | | |
+| Read-only principal excludes a working node | [Fixed](bug-report-excludes-working-node.md) | |
+| A node's certificate can act as any principal | [Fixed](bug-zookeeper-holds-node-certificate.md) | For ZooKeeper's hosts. Nodes keep that right, and can write to the store anyway |
+| Revoked credentials work until a restart | No bug | Documented. Reloading and revocation lists are missing features |
+| TLS handshakes are not limited | No bug | Documented. A rate limit is a missing feature |
+| One principal can delay all others | Open | Not tried, except for [replays](bug-slow-replay-blocks-other-clients.md) |
+| Existing znodes keep their open ACLs | Open | Not tried |
+| **Leaks and other promises** | | |
+| Fenced owner's table chunk leaked in one simulation | Open | Not tried; its seed belongs to an earlier build |
+| Some orphans stay for days | No bug | The audit's rotation deletes them, as documented |
+| Permanent objects grow with each epoch | No bug | They fence earlier owners, and their growth is documented |
+| Writer rows and empty segments stay | No bug | They last until their removal or deletion. Expiry is a missing feature |
+| Suspect interval rows are never removed | Open | Not tried. [Most takeovers now add one](bug-late-commit-dated-early.md) |
+| Removed bytes stay in a partly truncated, quarantined or locked object | No bug | Documented: collection deletes whole objects |
+| `repair` releases a permanent journal slot | [Fixed](bug-repair-frees-first-journal-slot.md) | |
+| RSS can exceed the memory size | Open | Not tried |
+| Takeover bound excludes retries and waits | Open | Not tried, except for memory and bucket outages, above |
+| Append outlasts its request timeout | Open | Not tried. [Each acknowledgement now restarts it](bug-progressing-upload-times-out.md) too |
+| Resumed client fences healthy writers | No bug | Opening a writer id fences its previous holder, as documented |
+| Fallback to gRPC is silent and permanent | No bug | It costs only speed. A metric is a missing feature |
+| Node without a token receives containers | [Fixed](bug-drain-to-node-without-token.md) | Unless no other node can take them |
+| Amazon S3 and the deployment files were never run | Open | Not tried. Tests of [MinIO under a power loss](bug-minio-power-loss.md) and of [SeaweedFS](bug-seaweedfs-power-loss.md) found losses |
+| Documented check on separate machines is of older code | Fixed | [The guarantees](../docs/guarantees.md) name its commit. It was not repeated |
+| **Gaps in the checks** | | |
+| `verify buckets` fails intermittently | Open | [One cause is fixed](bug-starting-node-exits.md). CI does not run it |
+| Repair simulation with six buckets fails outside CI | [Fixed](bug-repair-restores-deleted-segment.md) | CI runs its three failing seeds |
+| Long simulations were not repeated | Open | No run of 150,000 takeovers is recorded for stored format 4 |
+| Simulated client of large batches was changed | Open | A model's review found that the change hides the refusal above. It was not undone |
+| Refusals of a container that was damaged are excused | Open | A model's review accepted the case, but found that the excuse has no age limit |
+| Cluster simulation was narrowed | Open | A model's review showed that two exemptions hide faults. They remain |
+| Controller tests were deleted | No bug | A model's review found that their rules were removed, and that the replacement is tested |
+| Four checks excuse one more case | No bug | Reviewed when they changed; a model's review accepted three of them again |
+| Tests that check less than before | Open | A model's review found three of them weaker. They were not restored |
+| Simulations omit known failing faults | Partly open | Lost runs of slots and lost log seals are now injected. The others were not added |
+| Mutants were not all rerun | Open | No complete run is recorded for stored format 4 |
+| Checks that did not run on the final code | Open | No run of the fleet, of 600 simulated nodes or on separate machines is recorded since |
+| Gaps in the verifier | Open | Not tried |
+| Earlier checks changed without a review | Open | Not tried |
+| Three-year check changed after it failed | No bug | Reviewed when it changed |
+| Benchmark passes with unverified bytes | Open | Not tried |
+| Code that the reviews did not cover | Open | Model testers have since found bugs in the client, the controller, table merges and `fsck`. No complete review was made |
+| Tests that are skipped by default | Open | Not tried |
