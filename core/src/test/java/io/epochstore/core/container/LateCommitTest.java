@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -78,7 +79,7 @@ class LateCommitTest {
             first.close();
             if (repaired) {
                 cluster.clearFaults();
-                repairCorruptEpochRecord(cluster, openDirectory);
+                repairCorruptEpochRecord(cluster, 1, openDirectory);
             }
             assertAgesFrom(uncommittedMillis, cluster, cluster.openContainer("b"), writer);
         });
@@ -104,8 +105,8 @@ class LateCommitTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void chunkWithSuspectTimeDoesNotDateEarlierCommit(boolean writtenBySuccessor) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void chunkWithSuspectTimeDoesNotDateEarlierCommit(boolean writtenBySuccessor, boolean repaired) {
         runScenario(cluster -> {
             Container owner = cluster.openContainer("a");
             Writer writer = cluster.createSegment(owner, POLICY);
@@ -124,7 +125,14 @@ class LateCommitTest {
             cluster.append(owner, other.newAppend(1, "other"));
             owner.close();
             cluster.store.setClockSkew(Duration.ZERO);
-            assertAgesFrom(uncommittedMillis, cluster, cluster.openContainer("c"), writer);
+            if (repaired) {
+                repairCorruptEpochRecord(
+                        cluster, writtenBySuccessor ? 2 : 1, (objects, _) -> BucketDirectory.ofSingleBucket(objects));
+                // The suspect interval stays open during the repair, so the append ages from the next takeover.
+                assertRetainedForMaxAge(uncommittedMillis, cluster, cluster.openContainer("c"), writer);
+            } else {
+                assertAgesFrom(uncommittedMillis, cluster, cluster.openContainer("c"), writer);
+            }
         });
     }
 
@@ -148,8 +156,8 @@ class LateCommitTest {
     }
 
     private static void repairCorruptEpochRecord(
-            TestCluster cluster, BiFunction<ObjectStore, Environment, BucketDirectory> openDirectory) {
-        cluster.getObjects().get(new EpochKey(TestCluster.CONTAINER_ID, 1).format())[0]++;
+            TestCluster cluster, long epoch, BiFunction<ObjectStore, Environment, BucketDirectory> openDirectory) {
+        cluster.getObjects().get(new EpochKey(TestCluster.CONTAINER_ID, epoch).format())[0]++;
         ObjectStore objects = cluster.store.connect("repair", cluster.environment, cluster.allocator);
         BucketDirectory directory = openDirectory.apply(objects, cluster.environment);
         cluster.sleepMillis(1000);
@@ -168,13 +176,17 @@ class LateCommitTest {
         return timeMillis;
     }
 
-    private static void assertAgesFrom(long timeMillis, TestCluster cluster, Container owner, Writer writer) {
+    private static void assertRetainedForMaxAge(long timeMillis, TestCluster cluster, Container owner, Writer writer) {
         assertThat(cluster.await(owner.findOffset(writer.segmentId(), timeMillis)))
                 .isZero();
         cluster.sleepMillis(timeMillis + POLICY.maxAgeMillis() - cluster.simulation.getTimeMillis());
         assertThat(cluster.getStartOffset(owner, writer)).isZero();
         assertThat(cluster.await(owner.findOffset(writer.segmentId(), timeMillis)))
                 .isZero();
+    }
+
+    private static void assertAgesFrom(long timeMillis, TestCluster cluster, Container owner, Writer writer) {
+        assertRetainedForMaxAge(timeMillis, cluster, owner, writer);
         assertThat(cluster.await(owner.findOffset(writer.segmentId(), timeMillis + 10_000)))
                 .isEqualTo(4);
         cluster.sleepMillis(30_000);
