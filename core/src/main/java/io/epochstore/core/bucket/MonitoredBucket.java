@@ -79,6 +79,13 @@ final class MonitoredBucket extends ForwardingObjectStore {
         return status;
     }
 
+    /** Does not wait for a tick to see a response, because the response that commits a log chunk must also date it. */
+    boolean isUnresponsive() {
+        return !status.isReachable()
+                && Math.min(readTracker.getTicksSinceResponse(), createTracker.getTicksSinceResponse())
+                        >= BucketStatus.UNREACHABLE_TICKS;
+    }
+
     int getInFlightCount() {
         return readTracker.getInFlightCount() + createTracker.getInFlightCount();
     }

@@ -227,6 +227,11 @@ public final class MonitoredBuckets implements BucketDirectory {
     }
 
     @Override
+    public boolean isUnresponsive(int bucket) {
+        return getEntry(bucket).monitor().isUnresponsive();
+    }
+
+    @Override
     public boolean isHealthy(int bucket) {
         BucketStatus status = getStatus(bucket);
         return status.isReachable() && !status.slow() && getEntry(bucket).isVerified() && !record.isRetired(bucket);

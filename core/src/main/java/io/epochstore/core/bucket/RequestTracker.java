@@ -67,6 +67,10 @@ final class RequestTracker {
         return inFlightCount;
     }
 
+    synchronized long getTicksSinceResponse() {
+        return ticksSinceResponse;
+    }
+
     synchronized Summary onTick() {
         ticksSinceResponse++;
         stalledTicks = inFlightCount > 0 || failing ? stalledTicks + 1 : 0;

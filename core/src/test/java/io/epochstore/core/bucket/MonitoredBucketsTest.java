@@ -73,6 +73,27 @@ class MonitoredBucketsTest {
     }
 
     @Test
+    void unresponsiveBucketTellsTheTimeOnlyIfNoOtherDoes() {
+        runScenario(3, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.runTicks(buckets, 10);
+            fixture.setFailing("format2", true);
+            fixture.runTicks(buckets, 15);
+            assertThat(buckets.estimateTimesMillis()).hasSize(2);
+
+            fixture.cluster.bucketNames().forEach(name -> fixture.setFailing(name, true));
+            fixture.runTicks(buckets, 15);
+            assertThat(buckets.estimateTimesMillis()).hasSize(3);
+
+            fixture.setFailing("format2", false);
+            assertThat(buckets.getStore().exists("key.b2")).isFalse();
+            assertThat(buckets.isReachable(2)).isFalse();
+            assertThat(buckets.isUnresponsive(2)).isFalse();
+            assertThat(buckets.estimateTimesMillis()).hasSize(1);
+        });
+    }
+
+    @Test
     void runningNodeUsesAnAddedBucketOnlyAfterItHasVerifiedIt() {
         runScenario(1, fixture -> {
             MonitoredBuckets buckets = fixture.startNode();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreFault;
@@ -284,12 +285,35 @@ class WrongClockTest {
     @Test
     void oneBucketWithCorrectClockPreventsEarlyExpiry() {
         runScenario(cluster -> {
-            cluster.useBuckets(3, 0).keepClockCorrect(1);
+            cluster.useBuckets(3, 0).setClockSkew(1, Duration.ZERO);
             Writer writer = appendBeforeSharedStep(cluster, cluster.openContainer("a"));
             Container second = cluster.openContainer("b");
             cluster.sleepMillis(60_000);
             assertThat(cluster.getStartOffset(second, writer)).isZero();
             assertThat(second.getStatus().backlog().gc().retentionPaused()).isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-3600, 50, 3600})
+    void clockOfStoppedBucketDelaysNoExpiry(int skewSeconds) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            buckets.setClockSkew(3, Duration.ofSeconds(skewSeconds));
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, new RetentionPolicy(300_000, 0));
+            cluster.sleepMillis(10_000);
+            assertThat(container.getStatus().backlog().gc().retentionPaused()).isTrue();
+
+            buckets.loseBucket(3);
+            cluster.injectFault(request -> request.key().endsWith(".b3"), TestCluster.TRANSIENT_FAILURE);
+            cluster.sleepMillis(60_000);
+            assertThat(container.getStatus().backlog().gc().retentionPaused()).isFalse();
+            long appendMillis = cluster.simulation.getTimeMillis();
+            cluster.append(container, writer.newAppend(1, "data"));
+            assertThat(cluster.await(container.findOffset(writer.segmentId(), appendMillis + 10_000)))
+                    .isEqualTo(4);
+            assertAgesFrom(appendMillis, cluster, container, writer);
         });
     }
 

@@ -77,7 +77,7 @@ public final class SimulatedBuckets {
     private int maxBucketCount;
     private int plannedLogBucketCount;
     private int lostBucket = NO_BUCKET;
-    private int correctClockBucket = NO_BUCKET;
+    private final Map<Integer, Duration> clockSkews = new HashMap<>();
     private int lossyBucket = NO_BUCKET;
     private final Map<String, byte[]> lostClusterObjects = new HashMap<>();
     private TemporaryFault temporaryFault = NO_FAULT;
@@ -201,9 +201,9 @@ public final class SimulatedBuckets {
         lostBucket = NO_BUCKET;
     }
 
-    /** Exempts the time that {@code bucket} reports from the skew of the store's clock. */
-    public void keepClockCorrect(int bucket) {
-        correctClockBucket = bucket;
+    /** Makes {@code bucket} report a time that is {@code skew} ahead, whatever the skew of the store's clock. */
+    public void setClockSkew(int bucket, Duration skew) {
+        clockSkews.put(bucket, skew);
     }
 
     /** Returns the stored pause of retention, as the operator sees it. */
@@ -331,8 +331,10 @@ public final class SimulatedBuckets {
         @Override
         public OptionalLong estimateTimeMillis() {
             long lagMillis = TimeUnit.NANOSECONDS.toMillis(readSuspendedNanos() - confirmedSuspendedNanos);
-            return lagMillis > 0 || index == correctClockBucket
-                    ? OptionalLong.of(simulation.getTimeMillis() - lagMillis)
+            return lagMillis > 0 || clockSkews.containsKey(index)
+                    ? OptionalLong.of(simulation.getTimeMillis()
+                            + clockSkews.getOrDefault(index, Duration.ZERO).toMillis()
+                            - lagMillis)
                     : super.estimateTimeMillis();
         }
 

@@ -52,8 +52,22 @@ public interface BucketDirectory extends BucketLayout {
                 && getRecord().listActive(BucketRecord.Role.CHUNK).stream().anyMatch(this::isHealthy);
     }
 
-    /** Returns the time of each bucket in use that {@code isIncluded} accepts and that has responded. */
-    default LongStream estimateTimesMillis(IntPredicate isIncluded) {
+    /** Returns whether {@code bucket} is unreachable and answers neither reads nor creates. Any response ends this at once. */
+    default boolean isUnresponsive(int bucket) {
+        return !isReachable(bucket);
+    }
+
+    /**
+     * Returns the time of each bucket in use that has responded. An unresponsive bucket counts only if no other has a time,
+     * since nothing can correct an error in its last reading.
+     */
+    default LongStream estimateTimesMillis() {
+        long[] timesMillis =
+                estimateTimesMillis(index -> !isUnresponsive(index)).toArray();
+        return timesMillis.length > 0 ? LongStream.of(timesMillis) : estimateTimesMillis(_ -> true);
+    }
+
+    private LongStream estimateTimesMillis(IntPredicate isIncluded) {
         BucketRecord record = getRecord();
         return IntStream.range(0, record.getBucketCount())
                 .filter(index -> !record.isRetired(index) && isIncluded.test(index))

@@ -1,6 +1,5 @@
 package io.epochstore.core.maintenance.retention;
 
-import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
@@ -24,11 +23,10 @@ public final class ExpiryClock {
         this.maxSkew = maxSkew;
     }
 
-    /** Returns the earliest of the node's clock and the reachable buckets' clocks, or empty while they disagree. */
+    /** Returns the earliest of the node's clock and the buckets' clocks, or empty while they disagree. */
     OptionalLong readSafeTimeMillis() {
-        BucketDirectory buckets = context.store().buckets();
         LongSummaryStatistics storeMillis =
-                buckets.estimateTimesMillis(buckets::isReachable).summaryStatistics();
+                context.store().buckets().estimateTimesMillis().summaryStatistics();
         if (storeMillis.getCount() == 0) {
             return OptionalLong.empty();
         }

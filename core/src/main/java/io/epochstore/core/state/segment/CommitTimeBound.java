@@ -29,9 +29,9 @@ public final class CommitTimeBound {
         return tables.findMinCommitTimeMillis(LongMath.saturatedSubtract(timeMillis, MAX_ERROR_MILLIS));
     }
 
-    /** Returns the latest of {@code nodeClock} and all buckets' clocks, which bounds every commit that has happened. */
+    /** Returns the latest of {@code nodeClock} and the buckets' clocks, which bounds every commit that has happened. */
     public static long readLatestTimeMillis(BucketDirectory buckets, Clock nodeClock) {
-        return buckets.estimateTimesMillis(_ -> true).reduce(nodeClock.currentTimeMillis(), Math::max);
+        return buckets.estimateTimesMillis().reduce(nodeClock.currentTimeMillis(), Math::max);
     }
 
     /**

@@ -71,7 +71,7 @@ public final class CommitClock {
 
     /** After a suspension, only a bucket that has responded again has a current estimate, which is the latest. */
     private long readStoreTimeMillis() {
-        return buckets.estimateTimesMillis(_ -> true).max().orElseGet(clock::currentTimeMillis);
+        return buckets.estimateTimesMillis().max().orElseGet(clock::currentTimeMillis);
     }
 
     /**
