@@ -5,4 +5,4 @@
 - **Cause.** An absent chunk passes for a collected one unless the surviving records prove otherwise. They cannot with several lost records, or a lost
   epoch record from before format 4. With one lost record and three format and three log buckets, 1 of 240 samples also lost a writer's sequence, which is not traced.
 - **Tried.** Only the inference for one record. Reporting every absence would seal all segments after the loss of records that costs nothing.
-- **Test.** None yet. Losing any two journal records with the newest table chunk of a small container undid no seal.
+- **Test.** `LostMetadataRepairTest.lossOfATableChunkWithSeveralRecordsUndoesNoRetentionChangeWithoutAReport`, an expected failure. The case with one record has no test.

@@ -1,7 +1,7 @@
 # Verdicts on the recorded bugs
 
 One verdict for each fault, limit and gap that the journal, the documents and the history recorded at commit dd8c34d9. A model wrote the table
-from the bug files, the tests and the commits, and reran no reproduction for it. "Not tried" means that no attempt to reproduce or fix the entry is
+from the bug files, the tests and the commits; "reproduced in a test" refers to the linked expected failure. "Not tried" means that no attempt to reproduce or fix the entry is
 recorded since that commit. A missing feature or a missed speed target is no bug. No entry has the verdict "not reproduced".
 
 | Entry | Verdict | Evidence or reason |
@@ -11,14 +11,14 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Recent copy serves after a crash of all nodes | Partly open | [Fixed](bug-outdated-copy-serves.md) at another endpoint, [open](bug-snapshot-at-original-endpoint.md) at the original's URI |
 | Old copy serves with an empty ZooKeeper | Partly open | The same two files |
 | Cluster on a copy uses the original's added buckets | Partly open | [Fixed](bug-snapshot-uses-original-buckets.md), [except at the original's URI](bug-snapshot-at-original-endpoint.md) |
-| Lost permanent log seal | [Fixed](bug-lost-log-seal.md) | Open together with a second loss in the journal |
+| Lost permanent log seal | [Fixed](bug-lost-log-seal.md) | [Open](bug-lost-log-seal-and-journal-slot.md) together with a second loss in the journal |
 | Two owners of one epoch | [Open](bug-two-owners-after-two-losses.md) | Reproduced in a simulated test |
 | Replaced epoch record unprotects seals | [Fixed](bug-replaced-record-unprotects-seals.md) | |
 | Run of lost slots passes for the end | [Partly open](bug-lost-run-of-slots.md) | Fixed up to 32 log slots. A longer run is reported, but offsets are reused |
 | Distributed MinIO passes the store check behind a proxy | Open | Not tried |
 | Bucket settings are checked only at start-up | [Fixed](bug-unchecked-buckets.md) | Except for a bucket that is accepted as unsafe |
 | Tools read one copy of a damaged extent | [Fixed](bug-repair-ignores-intact-copies.md) | |
-| `repair` makes a temporary absence permanent | Open | Not tried |
+| `repair` makes a temporary absence permanent | [Open](bug-repair-gives-up-absent-object.md) | Reproduced in a test; no fix tried |
 | `repair` does not report every lost row | Partly open | [Fixed](bug-repair-restores-outdated-rows.md) for most single records, [open](bug-repair-hides-lost-table-chunk.md) for several |
 | Retention continues after an acknowledged pause | [Fixed](bug-truncation-after-pause.md) | |
 | Older resumption supersedes a retention pause | Partly open | [A superseded pause now fails](bug-truncation-after-pause.md). A pause by a build before 0.1.0, after a rollback, was not tried |
@@ -31,8 +31,8 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Refusal of a call that applied | [Fixed](bug-refusal-of-applied-call.md) | |
 | Lookup by time skips appends | [Fixed](bug-late-commit-dated-early.md) | |
 | `FindOffset` as an end bound omits records | No bug | It rounds down, as documented. An upper bound is a missing feature |
-| Inexact damage status | Open | Not tried |
-| `gc status` omits deleted bytes in shared packs | Open | Not tried |
+| Inexact damage status | [Open](bug-damage-status-is-inexact.md) | Reproduced in a test for a new epoch; no fix tried |
+| `gc status` omits deleted bytes in shared packs | [Open](bug-gc-status-omits-packed-bytes.md) | Reproduced in a test; no fix tried |
 | False critical alert, and a killed node missing from the status | Open | Not tried |
 | One lookup by time differed between two old commits | Open | Not tried; its seed is unknown. It skipped nothing |
 | **Crashes and hangs** | | |
@@ -41,17 +41,17 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Takeovers wait for memory without a bound | [Open](bug-takeover-waits-for-memory.md) | Reproduced |
 | Surviving 0.1.0 process blocks containers | Open | Reproduced on real processes; no fix tried |
 | Calls exceed 30 s after a restart of all nodes | Open | Not tried |
-| One damaged table block stops all mutations of a container | Open | Not tried |
+| One damaged table block stops all mutations of a container | [Open](bug-damaged-block-stops-mutations.md) | Reproduced in a test; no fix tried |
 | Node that alone gets wrong reads keeps its containers | [Open](bug-node-with-wrong-reads-keeps-container.md) | Reproduced |
-| Temporary 404s fail reads and end a starting node | Partly open | [Fixed](bug-starting-node-exits.md) for the start. Reads were not tried |
+| Temporary 404s fail reads and end a starting node | Partly open | [Fixed](bug-starting-node-exits.md) for the start, [open](bug-wrong-404s-fail-reads.md) for reads |
 | Bucket outage stops containers and their takeovers | Partly open | [Fixed](bug-epoch-probes-wait-for-other-buckets.md) for containers with nothing in it, otherwise [open](bug-bucket-outage-stops-takeovers.md) |
 | No failover during a bucket fault | [Fixed](bug-no-failover-during-bucket-outage.md) | |
-| Large batch is refused indefinitely | Open | No fix tried. [A similar livelock with renewals](bug-renewal-refuses-waiting-chunk.md) is fixed |
+| Large batch is refused indefinitely | [Open](bug-large-batch-starves.md) | No fix tried. [A similar livelock with renewals](bug-renewal-refuses-waiting-chunk.md) is fixed |
 | One simulated repair never ended | Open | Not tried; its seed is unknown |
-| `flush` and `close` deadlock under a callback's lock | Open | Not tried. Only [composed futures](bug-composed-join-deadlocks.md) are now detected |
-| Unavailable container blocks a client's other large appends | Open | Not tried |
-| No takeover while ZooKeeper is down | Open | Not tried |
-| Paused owner delays a takeover by 30 s on MinIO | Open | [Two locks no longer add up](bug-minio-locks-add-up.md); one still delays it |
+| `flush` and `close` deadlock under a callback's lock | [Open](bug-flush-waits-for-callbacks.md) | Reproduced in a test; no fix tried. Only [composed futures](bug-composed-join-deadlocks.md) are now detected |
+| Unavailable container blocks a client's other large appends | [Open](bug-oversized-append-blocks-others.md) | Reproduced in a test; no fix tried |
+| No takeover while ZooKeeper is down | [Open](bug-no-takeover-without-zookeeper.md) | Reproduced in a test; no fix tried |
+| Paused owner delays a takeover by 30 s on MinIO | [Open](bug-minio-lock-delays-takeover.md) | [Two locks no longer add up](bug-minio-locks-add-up.md); one still delays it |
 | Healthy nodes fail over under congestion | Open | Not tried |
 | Slow inbound link, and other late detections | Open | Not tried |
 | Move of a hot container stalls appends for 7 s | No bug | A missed latency target, within the bound of 30 s. Not traced |
@@ -65,7 +65,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Revoked credentials work until a restart | No bug | Documented. Reloading and revocation lists are missing features |
 | TLS handshakes are not limited | No bug | Documented. A rate limit is a missing feature |
 | One principal can delay all others | Open | Not tried, except for [replays](bug-slow-replay-blocks-other-clients.md) |
-| Existing znodes keep their open ACLs | Open | Not tried |
+| Existing znodes keep their open ACLs | [Open](bug-existing-znodes-stay-open.md) | Reproduced in a test; no fix tried |
 | **Leaks and other promises** | | |
 | Fenced owner's table chunk leaked in one simulation | Open | Not tried; its seed belongs to an earlier build |
 | Some orphans stay for days | No bug | The audit's rotation deletes them, as documented |
@@ -76,7 +76,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | `repair` releases a permanent journal slot | [Fixed](bug-repair-frees-first-journal-slot.md) | |
 | RSS can exceed the memory size | Open | Not tried |
 | Takeover bound excludes retries and waits | Open | Not tried, except for memory and bucket outages, above |
-| Append outlasts its request timeout | Open | Not tried. [Each acknowledgement now restarts it](bug-progressing-upload-times-out.md) too |
+| Append outlasts its request timeout | Open | No fix tried. A read did so too, in one cluster simulation. [Each acknowledgement now restarts it](bug-progressing-upload-times-out.md) too |
 | Resumed client fences healthy writers | No bug | Opening a writer id fences its previous holder, as documented |
 | Fallback to gRPC is silent and permanent | No bug | It costs only speed. A metric is a missing feature |
 | Node without a token receives containers | [Fixed](bug-drain-to-node-without-token.md) | Unless no other node can take them |

@@ -14,6 +14,7 @@ import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.emulator.control.EmulatorClient;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.localcluster.ClusterCredentials;
 import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
@@ -284,6 +285,24 @@ class SecurityEndToEndTest {
                 .isEqualTo(ExitCodes.ACCESS_DENIED);
         assertThat(runSegmentCommand("info", credentials.getNodeConfigFile(), tokenFile))
                 .isEqualTo(ExitCodes.INVALID_INPUT);
+    }
+
+    @Test
+    void commandWithARefusedCertificateExitsWithAccessDenied() throws IOException {
+        Path identity = new ClusterCredentials(directory, 0).issueIdentity("admin");
+
+        int exitCode = Main.createCommandLine()
+                .execute(
+                        "segment",
+                        "list",
+                        "--server=" + getNodeAddress(),
+                        "--tls-ca=" + credentials.getAuthorityFile(),
+                        "--tls-identity=" + identity,
+                        "--timeout=2s");
+
+        assertThat(exitCode).isIn(ExitCodes.UNAVAILABLE, ExitCodes.ACCESS_DENIED);
+        KnownBug.expectFailure(
+                "bug-refused-certificate-exit-code", () -> assertThat(exitCode).isEqualTo(ExitCodes.ACCESS_DENIED));
     }
 
     @Test

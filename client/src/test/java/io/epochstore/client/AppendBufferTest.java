@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.AppendBuffer.Account;
 import io.epochstore.client.AppendBuffer.Waiter;
+import io.epochstore.knownbug.KnownBug;
 import org.junit.jupiter.api.Test;
 
 final class AppendBufferTest {
@@ -70,6 +71,17 @@ final class AppendBufferTest {
         assertThat(buffer.addWaiter(backlogged, MAX_APPEND_BYTES).result()).isNotDone();
 
         assertThat(buffer.tryReserve(neighbor, SMALL_BYTES)).isTrue();
+    }
+
+    @Test
+    void unacknowledgedOversizedAppendDoesNotBlockThatOfAnotherContainer() {
+        assertThat(buffer.tryReserve(backlogged, MAX_APPEND_BYTES)).isTrue();
+
+        Waiter waiter = buffer.addWaiter(buffer.openAccount(1), MAX_APPEND_BYTES);
+
+        KnownBug.expectFailure(
+                "bug-oversized-append-blocks-others",
+                () -> assertThat(waiter.result()).isCompletedWithValue(true));
     }
 
     private int fillBuffer(Account writer) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.RemoveWriterResponse;
@@ -77,6 +78,24 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         assertThat(result).isDone();
         release.complete(null);
         callback.join();
+    }
+
+    /** The blocked callback stands for one that needs a lock of the caller of {@code flush}. */
+    @Test
+    void flushReturnsWhileCallbackOfEarlierAppendIsBlocked() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var release = new CompletableFuture<Void>();
+        var callback = blockCallbackThread(writer, release);
+        submitAppends(writer, 1);
+        nodeA.takeAppend().acknowledge(PAYLOAD.size());
+
+        var flush = startBlockingCall(writer::flush);
+
+        KnownBug.expectFailure(
+                "bug-flush-waits-for-callbacks", () -> assertThat(flush).succeedsWithin(Duration.ofSeconds(1)));
+        release.complete(null);
+        callback.join();
+        flush.join();
     }
 
     @Test

@@ -2,7 +2,12 @@ package io.epochstore.core.container;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
+import io.epochstore.core.state.segment.MemoryAccount;
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.simulator.Simulation;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,5 +47,27 @@ class AppendMemoryTest {
         memory.addHolder(new FixedHolder(0));
 
         assertThat(memory.selectForCheckpoint(idle)).isEmpty();
+    }
+
+    @Test
+    void overlappingSmallRequestsDoNotStarveABatchThatNeedsTheWholeBudget() {
+        new Simulation(0).run(environment -> {
+            var account = new MemoryAccount(MemoryBudget.createStandalone(1000), () -> false, environment.clock());
+            long heldBytes = 0;
+            int refusalCount = 0;
+            for (; refusalCount < 1000; refusalCount++) {
+                long nextBytes = account.tryCharge(10) ? 10 : 0;
+                account.release(heldBytes);
+                heldBytes = nextBytes;
+                if (account.tryCharge(1250)) {
+                    break;
+                }
+                environment.scheduler().sleep(Duration.ofSeconds(1));
+            }
+
+            boolean isAdmitted = refusalCount < 1000;
+            KnownBug.expectFailure(
+                    "bug-large-batch-starves", () -> assertThat(isAdmitted).isTrue());
+        });
     }
 }

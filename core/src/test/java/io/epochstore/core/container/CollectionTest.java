@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.GcStatus;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -260,5 +263,38 @@ class CollectionTest {
             cluster.await(container.checkpointNow());
         }
         return writer;
+    }
+
+    @Test
+    void statusShowsADeletedSegmentWhoseBytesAreInASharedPack() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer deleted = cluster.createSegment(container, "deleted");
+                    cluster.append(container, deleted.newAppend(1, "erased bytes"));
+                    cluster.append(
+                            container, cluster.createSegment(container, "kept").newAppend(1, "kept bytes"));
+                    cluster.await(container.checkpointNow());
+                    cluster.await(container.deleteSegment(deleted.segmentId()));
+                    cluster.await(container.collectNow());
+
+                    GcStatus status = container.getStatus().backlog().gc();
+                    boolean isStored = isTextStored(cluster, "erased bytes");
+                    KnownBug.expectFailure(
+                            "bug-gc-status-omits-packed-bytes",
+                            () -> assertThat(status.garbageBytes() > 0 || status.markingPending())
+                                    .isEqualTo(isStored));
+
+                    cluster.await(container.compactNow());
+                    cluster.await(container.collectNow());
+                    assertThat(isTextStored(cluster, "erased bytes")).isFalse();
+                });
+    }
+
+    private static boolean isTextStored(TestCluster cluster, String text) {
+        return cluster.getObjects().values().stream()
+                .anyMatch(object -> new String(object, StandardCharsets.ISO_8859_1).contains(text));
     }
 }

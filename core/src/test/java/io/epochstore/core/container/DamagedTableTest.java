@@ -15,6 +15,7 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -118,6 +119,24 @@ class DamagedTableTest {
             assertThat(cluster.readAll(container, writer)).isEqualTo("a".repeat(sequence.intValue()));
             assertThat(cluster.runFsck().problems()).isEmpty();
             assertServesEpoch(container, 2);
+        });
+    }
+
+    @Test
+    void damagedBlockWithTheCountersFailsNoAppendWhoseRowsAreIntact() {
+        runScenario(TestConfigs.WITHOUT_CACHES, 1, cluster -> {
+            Writer writer = writeSegments(cluster, SEGMENT_COUNT).getLast();
+            // The counters have the lowest key, so they are in the first block.
+            cluster.getObjects().get(findTableKey(cluster))[0] ^= 1;
+            Container container = cluster.openContainer("b");
+            assertThat(cluster.readAll(container, writer)).isEqualTo("a");
+
+            boolean isAcknowledged = cluster.await(
+                    cluster.startAppend(container, writer.newAppend(2, "b")).handle((_, failure) -> failure == null));
+
+            KnownBug.expectFailure(
+                    "bug-damaged-block-stops-mutations",
+                    () -> assertThat(isAcknowledged).isTrue());
         });
     }
 

@@ -4,6 +4,7 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
@@ -21,6 +22,7 @@ import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.util.Map;
@@ -129,6 +131,64 @@ class JournalLossTest {
                 "/table/O0"));
     }
 
+    @Test
+    void lostCheckpointWithoutAppendsOfAFormat1EpochUndoesNoSeal() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container first = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(first, "truck");
+                    cluster.await(first.collectNow());
+                    long startOffset = first.getStatus().hint().journalOffset();
+                    cluster.await(first.sealSegment(writer.segmentId()));
+                    cluster.await(first.collectNow());
+                    first.close();
+                    cluster.sleepMillis(1000);
+                    assertThat(cluster.findKeys("/log/")).isEmpty();
+                    truncateJournalInFormat1(cluster, first, startOffset, JournalEdit.AdvanceLog.class::isInstance);
+
+                    Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+                    var _ = second.open(TakeoverHint.NONE);
+                    cluster.sleepMillis(20_000);
+
+                    boolean isUnsealed = second.getStatus().state() != ContainerStatus.State.DAMAGED
+                            && !cluster.await(second.getSegmentInfo(writer.segmentId()))
+                                    .sealed();
+                    KnownBug.expectFailure(
+                            "bug-lost-checkpoint-without-appends",
+                            () -> assertThat(isUnsealed).isFalse());
+                });
+    }
+
+    /** The successor's seals then start one slot earlier, and so miss the slot that the owner reads before a commit. */
+    @Test
+    void fencedOwnerCommitsNothingAfterTheLossOfItsLastRecordAndItsLogSeal() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container zombie = cluster.openContainer("zombie");
+                    Writer writer = cluster.createSegment(zombie, "truck");
+                    cluster.await(zombie.collectNow());
+                    cluster.sleepMillis(2000);
+                    TakeoverHint position = zombie.getStatus().hint();
+                    CompletableFuture<Void> release = cluster.holdCreates("zombie", "/log/");
+                    CompletableFuture<Long> append = cluster.startAppend(zombie, writer.newAppend(1, "x"));
+                    loseJournalSlot(cluster, (int) position.journalOffset() - 1);
+                    Container next = cluster.openContainer("next");
+                    assertThat(cluster.getObjects().remove("c3/E1/log/O" + position.logOffset()))
+                            .isNotNull();
+                    release.complete(null);
+
+                    boolean isAcknowledged = cluster.await(append.handle((_, failure) -> failure == null));
+                    assertThat(cluster.readAll(next, writer)).isEmpty();
+                    KnownBug.expectFailure(
+                            "bug-lost-log-seal-and-journal-slot",
+                            () -> assertThat(isAcknowledged).isFalse());
+                });
+    }
+
     /**
      * Ends the journal before the first record with {@code lostEdit}. That is harmless until the keys that contain {@code
      * collectedKeyPart} are deleted, which an owner of format 1 did before it wrote the next record.
@@ -146,20 +206,8 @@ class JournalLossTest {
         first.close();
         cluster.sleepMillis(1000);
         cluster.clearFaults();
-        var store = new ContainerStore(
-                cluster.store.getBackingStore(), TestCluster.CLUSTER.clusterId(), TestCluster.CONTAINER_ID);
-        long lostOffset = LongStream.range(1, first.getStatus().hint().journalOffset())
-                .filter(offset -> JournalRecord.readSlot(store, new JournalKey(TestCluster.CONTAINER_ID, 1, offset))
-                                instanceof Slot.Written<JournalRecord> written
-                        && written.content() instanceof JournalRecord.Delta delta
-                        && delta.edits().stream().anyMatch(lostEdit))
-                .findFirst()
-                .orElseThrow();
+        long lostOffset = truncateJournalInFormat1(cluster, first, 1, lostEdit);
         Map<String, byte[]> objects = cluster.getObjects();
-        objects.keySet()
-                .removeIf(key ->
-                        ChunkKey.parse(key).orElseThrow() instanceof JournalKey slot && slot.offset() >= lostOffset);
-        removeTaggedFields(cluster, EpochRecord.read(store, 1).orElseThrow());
         Map<String, byte[]> collected = Map.copyOf(Maps.filterKeys(objects, key -> key.contains(collectedKeyPart)));
         objects.keySet().removeAll(collected.keySet());
         Set<String> keys = Set.copyOf(objects.keySet());
@@ -178,6 +226,27 @@ class JournalLossTest {
         objects.putAll(collected);
         cluster.await(opened);
         assertThat(cluster.readAll(second, writer)).isEqualTo("x".repeat(appendCount));
+    }
+
+    /** Removes the first record from {@code startOffset} on that has {@code lostEdit}, and all later ones. Returns its offset. */
+    @CanIgnoreReturnValue
+    private static long truncateJournalInFormat1(
+            TestCluster cluster, Container owner, long startOffset, Predicate<JournalEdit> lostEdit) {
+        var store = new ContainerStore(
+                cluster.store.getBackingStore(), TestCluster.CLUSTER.clusterId(), TestCluster.CONTAINER_ID);
+        long lostOffset = LongStream.range(startOffset, owner.getStatus().hint().journalOffset())
+                .filter(offset -> JournalRecord.readSlot(store, new JournalKey(TestCluster.CONTAINER_ID, 1, offset))
+                                instanceof Slot.Written<JournalRecord> written
+                        && written.content() instanceof JournalRecord.Delta delta
+                        && delta.edits().stream().anyMatch(lostEdit))
+                .findFirst()
+                .orElseThrow();
+        cluster.getObjects()
+                .keySet()
+                .removeIf(key ->
+                        ChunkKey.parse(key).orElseThrow() instanceof JournalKey slot && slot.offset() >= lostOffset);
+        removeTaggedFields(cluster, EpochRecord.read(store, 1).orElseThrow());
+        return lostOffset;
     }
 
     private static void removeTaggedFields(TestCluster cluster, EpochRecord stored) {

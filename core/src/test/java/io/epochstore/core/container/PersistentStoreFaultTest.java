@@ -3,8 +3,11 @@ package io.epochstore.core.container;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.knownbug.KnownBug;
+import io.epochstore.runtime.Futures;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
@@ -12,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
-/** Faults of the store that do not end by themselves. */
+/** Faults of the store that outlast the retries of a request. */
 class PersistentStoreFaultTest {
     @Test
     void objectWhoseGetsAlwaysFailIsReportedAsDamaged() {
@@ -82,6 +85,79 @@ class PersistentStoreFaultTest {
                             () -> assertThat(cluster.findKeys("/segment/")).isEmpty());
                     cluster.clearFaults();
                     cluster.await(deletion);
+                });
+    }
+
+    @Test
+    void readOutlastsThirtySecondsOfWrongAbsences() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = storeSegmentChunk(cluster, container, "x");
+                    cluster.injectFault(PersistentStoreFaultTest::isSegmentChunkRead, new StoreFault.ReportAbsent());
+
+                    CompletableFuture<String> read = startRead(cluster, container, writer);
+                    cluster.sleepMillis(30_000);
+                    cluster.clearFaults();
+
+                    boolean isCorrupted = cluster.await(read.handle((_, failure) -> failure != null
+                            && Futures.unwrap(failure) instanceof ContainerException error
+                            && error.getCode() == ErrorCode.DATA_CORRUPTED));
+                    assertThat(cluster.readAll(container, writer)).isEqualTo("x");
+                    KnownBug.expectFailure(
+                            "bug-wrong-404s-fail-reads",
+                            () -> assertThat(isCorrupted).isFalse());
+                });
+    }
+
+    /** MinIO makes every request for a key wait for an incomplete upload of it, which it aborts after 30 s. */
+    @Test
+    void appendAfterATakeoverDoesNotWaitForTheKeyLockOfAPausedOwner() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container owner = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(owner, "truck");
+                    String lockedKey = "c3/E1/log/O" + owner.getStatus().hint().logOffset();
+                    var unlock = new CompletableFuture<Void>();
+                    cluster.injectFault(request -> request.key().equals(lockedKey), new StoreFault.Hold(unlock));
+
+                    CompletableFuture<Long> append = cluster.environment
+                            .scheduler()
+                            .fork("append", () -> cluster.append(cluster.openContainer("b"), writer.newAppend(1, "x")));
+                    cluster.sleepMillis(30_000);
+
+                    KnownBug.expectFailure(
+                            "bug-minio-lock-delays-takeover",
+                            () -> assertThat(append).isCompleted());
+                    unlock.complete(null);
+                    assertThat(cluster.await(append)).isZero();
+                });
+    }
+
+    @Test
+    void knownDamageIsStillReportedAfterAHandoff() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container first = cluster.openContainer("a");
+                    Writer writer = storeSegmentChunk(cluster, first, "x");
+                    cluster.findKeys("/segment/").forEach(cluster.getObjects()::remove);
+                    cluster.assertFailure(ErrorCode.DATA_CORRUPTED, startRead(cluster, first, writer));
+                    assertThat(first.getStatus().damage().objects()).hasSize(1);
+                    cluster.await(first.handOff());
+
+                    Container second = cluster.openContainer("b");
+                    cluster.sleepMillis(60_000);
+
+                    KnownBug.expectFailure(
+                            "bug-damage-status-is-inexact",
+                            () -> assertThat(second.getStatus().damage().objects())
+                                    .hasSize(1));
                 });
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.epochstore.core.format.layout.RetentionPause;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.EpochPosition;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -207,9 +209,41 @@ class CoordinatorTest {
         }
     }
 
+    @Test
+    void credentialsCloseTheZnodesOfAClusterThatRanWithoutThem() throws Exception {
+        startCoordinator(1, RetentionPause.INITIAL).close();
+        startCoordinator(1, RetentionPause.INITIAL, new ZooKeeperSecurity(null, "nodes:password"))
+                .close();
+
+        try (var anonymous = new CuratorSession(zooKeeper.getAddress().toString(), ZooKeeperSecurity.NONE)) {
+            var connected = new CountDownLatch(1);
+            anonymous.addConnectionListener(connected::countDown);
+            anonymous.start();
+            connected.await();
+            boolean isReadable = isReadable(anonymous, "/epochstore/cluster/assignment");
+
+            KnownBug.expectFailure(
+                    "bug-existing-znodes-stay-open",
+                    () -> assertThat(isReadable).isFalse());
+        }
+    }
+
+    private static boolean isReadable(CuratorSession session, String path) throws Exception {
+        try {
+            var _ = session.getData(path, null);
+            return true;
+        } catch (KeeperException.NoAuthException refusal) {
+            return false;
+        }
+    }
+
     private Coordinator startCoordinator(int containerCount, RetentionPause storedPause) {
+        return startCoordinator(containerCount, storedPause, ZooKeeperSecurity.NONE);
+    }
+
+    private Coordinator startCoordinator(int containerCount, RetentionPause storedPause, ZooKeeperSecurity security) {
         var coordinator = new Coordinator(
-                new CuratorSession(zooKeeper.getAddress().toString(), ZooKeeperSecurity.NONE),
+                new CuratorSession(zooKeeper.getAddress().toString(), security),
                 SystemEnvironment.create(),
                 "cluster",
                 containerCount,

@@ -1,6 +1,10 @@
 package io.epochstore.server.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Comparators;
+import io.epochstore.protocol.Routing;
+import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.ConvergenceTimeout;
 import io.epochstore.simulator.RandomChoices;
@@ -8,6 +12,8 @@ import io.epochstore.simulator.SeedRunner;
 import io.epochstore.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -82,6 +88,13 @@ final class ClusterSimulation {
         return runSeed(seed, 6, run -> run.runFault(run.injector::injectPartitionWithOneRelay));
     }
 
+    /** Returns whether a segment is served within {@link #RECOVERY_TIMEOUT} after its owner has crashed. */
+    static boolean failsOverWithoutZooKeeper() {
+        var isServed = new AtomicBoolean();
+        runSeed(0, 3, run -> isServed.set(run.crashOwnerWithoutZooKeeper()));
+        return isServed.get();
+    }
+
     private static Result runSeed(long seed, int minNodeCount, Consumer<ClusterSimulation> faultPhase) {
         var simulation = new Simulation(seed, MAX_EVENT_COUNT);
         var history = new History(simulation);
@@ -112,6 +125,19 @@ final class ClusterSimulation {
                 choices.drawOneIn(4) ? choices.drawDuration(200, 15_000) : choices.drawDuration(15_000, 30_000);
         injection.accept(duration);
         scheduler.sleep(duration.plus(choices.drawDuration(3000, 15_000)));
+    }
+
+    private boolean crashOwnerWithoutZooKeeper() {
+        checkState(waitUntil(cluster::isConverged), "the cluster did not converge before the fault");
+        AssignmentObserver assignments = cluster.getAssignments();
+        int containerId = Routing.getContainerOfSegment(workload.getFirstSegmentId());
+        Cancellable fault = injector.crashNodeWithoutZooKeeper(assignments.getHost(
+                assignments.getAssignment().getContainers(containerId).getOwner()));
+        CompletableFuture<Void> lookup = workload.lookUpFirstSegment();
+        boolean isServed = waitUntil(lookup::isDone);
+        fault.cancel();
+        scheduler.await(lookup);
+        return isServed;
     }
 
     private void runOverlappingFaults() {

@@ -2,6 +2,7 @@ package io.epochstore.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.server.simulation.History.Append;
 import io.epochstore.simulator.SeedRunner;
 import java.util.concurrent.atomic.LongAdder;
@@ -43,6 +44,14 @@ class ClusterSimulationTest {
     @Test
     void invariantsHoldWhenOnlyOneNodeCanRelay() {
         checkScenario(ClusterSimulation::runPartitionWithOneRelay);
+    }
+
+    @Test
+    void crashedOwnerIsFailedOverWhileZooKeeperIsDown() {
+        boolean isServed = ClusterSimulation.failsOverWithoutZooKeeper();
+
+        KnownBug.expectFailure(
+                "bug-no-takeover-without-zookeeper", () -> assertThat(isServed).isTrue());
     }
 
     @ParameterizedTest

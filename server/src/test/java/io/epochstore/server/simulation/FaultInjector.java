@@ -91,6 +91,11 @@ final class FaultInjector {
         simulation.schedule(duration, () -> faults.forEach(Cancellable::cancel));
     }
 
+    /** Stops ZooKeeper and kills the node on {@code host}, until the result is cancelled. */
+    Cancellable crashNodeWithoutZooKeeper(String host) {
+        return combineFaults(restartZooKeeper(zooKeeper.takeSnapshot()), stopNode(host, cluster.getNode(host)::kill));
+    }
+
     /** Drops the packets between one node and a client, ZooKeeper and all peers, except the controller, which can relay. */
     void injectPartitionWithOneRelay(Duration duration) {
         String controller = assignments.getHost(assignments.getAssignment().getController());

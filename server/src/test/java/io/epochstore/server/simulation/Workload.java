@@ -121,6 +121,18 @@ final class Workload {
         });
     }
 
+    /** Looks up the first segment, for which its container needs a serving owner. */
+    CompletableFuture<Void> lookUpFirstSegment() {
+        return startTask(
+                operatorEndpoint,
+                "lookup",
+                () -> operatorEndpoint.getScheduler().await(operator.resultNow().getSegmentInfo(getFirstSegmentId())));
+    }
+
+    long getFirstSegmentId() {
+        return segmentIds.getFirst();
+    }
+
     void readAllSegments() {
         sessionsByHost.values().forEach(session -> session.startReads(segmentIds));
     }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +53,34 @@ class LostMetadataRepairTest {
                         });
                     }
                 });
+    }
+
+    @Test
+    void lossOfATableChunkWithSeveralRecordsUndoesNoRetentionChangeWithoutAReport() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Container container = fixture.owner.container();
+            cluster.await(container.setRetention(fixture.segmentId, SIZE_LIMIT));
+            cluster.await(container.collectNow());
+            JournalKey start = cluster.recoverVersion().getJournalEnd();
+            cluster.await(container.setRetention(fixture.segmentId, RetentionPolicy.KEEP_ALL));
+            cluster.await(container.collectNow());
+            JournalKey end = cluster.recoverVersion().getJournalEnd();
+            String tableKey =
+                    cluster.recoverVersion().journal().tables().getLast().key().format();
+            fixture.owner.process().kill();
+            fixture.damageObject(tableKey, InjectedDamage.Kind.DELETE);
+            for (long offset = start.offset(); offset < end.offset() - 1; offset++) {
+                fixture.damageObject(start.withOffset(offset).format(), InjectedDamage.Kind.DELETE);
+            }
+
+            RepairReport report = fixture.repairOnce();
+
+            boolean isUndone = fixture.getInfo().retention().equals(SIZE_LIMIT)
+                    && report.uncertainSegments().isEmpty();
+            KnownBug.expectFailure(
+                    "bug-repair-hides-lost-table-chunk",
+                    () -> assertThat(isUndone).isFalse());
+        });
     }
 
     @Test

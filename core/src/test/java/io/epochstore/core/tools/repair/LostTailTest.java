@@ -63,7 +63,12 @@ class LostTailTest {
                 cluster.await(container.collectNow());
             }
         }
-        TakeoverHint evidence = container.getStatus().hint();
+        return crashOwner(cluster, owner, segmentId, length);
+    }
+
+    private static CrashedOwner crashOwner(
+            RepairCluster cluster, RepairCluster.Node owner, long segmentId, int length) {
+        TakeoverHint evidence = owner.container().getStatus().hint();
         owner.process().kill();
         cluster.sleepMillis(1000);
         ContainerInspector.Version version = cluster.recoverVersion();
@@ -188,20 +193,7 @@ class LostTailTest {
     void repairOfTheLastCheckpointRecordSatisfiesTheEvidence() {
         runScenario(0, cluster -> {
             CrashedOwner owner = appendAndCrash(cluster, 1, /* checkpointsEachAppend= */ true);
-            var store = new ContainerStore(
-                    cluster.store.getBackingStore(),
-                    RepairCluster.CLUSTER.clusterId(),
-                    owner.journalEnd().containerId());
-            List<String> keys = findKeysBefore(cluster, owner.journalEnd(), (int)
-                            owner.journalEnd().offset())
-                    .stream()
-                    .filter(key -> JournalRecord.readSlot(store, (JournalKey)
-                                            ChunkKey.parse(key).orElseThrow())
-                                    instanceof Slot.Written<JournalRecord> written
-                            && written.content() instanceof JournalRecord.Delta delta
-                            && delta.edits().stream().anyMatch(LostTailTest::showsLogEnd))
-                    .toList();
-            keys.forEach(key -> requireNonNull(cluster.getObjects().get(key))[0] ^= 1);
+            corruptCheckpointRecords(cluster, owner);
 
             assertThat(cluster.runRepair()).isNotEmpty();
 
@@ -220,6 +212,23 @@ class LostTailTest {
 
             assertThat(cluster.runFsck().problems()).isEmpty();
         });
+    }
+
+    private static void corruptCheckpointRecords(RepairCluster cluster, CrashedOwner owner) {
+        var store = new ContainerStore(
+                cluster.store.getBackingStore(),
+                RepairCluster.CLUSTER.clusterId(),
+                owner.journalEnd().containerId());
+        List<String> keys = findKeysBefore(
+                        cluster, owner.journalEnd(), (int) owner.journalEnd().offset())
+                .stream()
+                .filter(key -> JournalRecord.readSlot(
+                                        store, (JournalKey) ChunkKey.parse(key).orElseThrow())
+                                instanceof Slot.Written<JournalRecord> written
+                        && written.content() instanceof JournalRecord.Delta delta
+                        && delta.edits().stream().anyMatch(LostTailTest::showsLogEnd))
+                .toList();
+        keys.forEach(key -> requireNonNull(cluster.getObjects().get(key))[0] ^= 1);
     }
 
     private static boolean showsLogEnd(JournalEdit edit) {
@@ -317,7 +326,7 @@ class LostTailTest {
         runScenario(0, cluster -> {
             CrashedOwner owner = appendAndCrash(cluster, 2, /* checkpointsEachAppend= */ false);
             loseSlots(cluster, owner.logEnd(), 1, 0);
-            boolean reusesOffsets = reusesOffsets(cluster, owner);
+            boolean reusesOffsets = reusesOffsets(cluster, owner, TakeoverHint.NONE);
 
             KnownBug.expectFailure(
                     "bug-lost-last-log-chunk", () -> assertThat(reusesOffsets).isFalse());
@@ -330,16 +339,34 @@ class LostTailTest {
             CrashedOwner owner =
                     appendAndCrash(cluster, UNDETECTED_RUN_LENGTH + SURVIVOR_COUNT, /* checkpointsEachAppend= */ false);
             loseUndetectedRun(cluster, owner, /* inJournal= */ false);
-            boolean reusesOffsets = reusesOffsets(cluster, owner);
+            boolean reusesOffsets = reusesOffsets(cluster, owner, TakeoverHint.NONE);
 
             KnownBug.expectFailure(
                     "bug-lost-run-of-slots", () -> assertThat(reusesOffsets).isFalse());
         });
     }
 
+    @Test
+    void offsetsOfLogChunksThatAreLostWithTheLastCheckpointRecordAreNotReused() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.appendText("x");
+            cluster.await(fixture.owner.container().collectNow());
+            fixture.appendText("x");
+            CrashedOwner owner = crashOwner(cluster, fixture.owner, fixture.segmentId, 2);
+            corruptCheckpointRecords(cluster, owner);
+            loseSlots(cluster, owner.logEnd(), 1, 0);
+            assertThat(cluster.runRepair()).isNotEmpty();
+            boolean reusesOffsets = reusesOffsets(cluster, owner, owner.evidence());
+
+            KnownBug.expectFailure(
+                    "bug-lost-checkpoint-and-later-log",
+                    () -> assertThat(reusesOffsets).isFalse());
+        });
+    }
+
     /** Returns whether a new owner would accept an append below the acknowledged length. */
-    private static boolean reusesOffsets(RepairCluster cluster, CrashedOwner owner) {
-        return cluster.await(cluster.startNode()
+    private static boolean reusesOffsets(RepairCluster cluster, CrashedOwner owner, TakeoverHint hint) {
+        return cluster.await(cluster.startNode(hint)
                 .container()
                 .getSegmentInfo(owner.segmentId())
                 .handle((info, failure) -> failure == null && !info.sealed() && info.length() < owner.length()));

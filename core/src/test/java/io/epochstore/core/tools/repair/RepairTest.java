@@ -1,6 +1,7 @@
 package io.epochstore.core.tools.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.Append;
@@ -15,6 +16,7 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
@@ -212,6 +214,25 @@ class RepairTest {
 
             assertThat(cluster.runRepair()).isEmpty();
             assertThat(fixture.readText(0, 3)).isEqualTo("aaa");
+        });
+    }
+
+    @Test
+    void listedObjectWhoseGetsFindNothingDuringARepairIsNotGivenUp() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            fixture.owner.process().kill();
+            String key = fixture.getFirstChunkKey();
+            cluster.store.setFaultInjector(
+                    request -> request.key().equals(key) ? new StoreFault.ReportAbsent() : new StoreFault.None());
+            cluster.await(cluster.startRepair().reports().exceptionally(_ -> List.of()));
+            cluster.store.setFaultInjector(_ -> new StoreFault.None());
+            fixture.replaceOwner();
+
+            KnownBug.expectFailure(
+                    "bug-repair-gives-up-absent-object",
+                    () -> assertThatCode(() -> fixture.readText(0, 3)).doesNotThrowAnyException());
         });
     }
 
