@@ -102,13 +102,14 @@ public record ContainerStore(
      * @throws FencedException if an object is absent, and a later epoch exists that may have collected it
      */
     public <T> T rereadAsOwner(long ownEpoch, Supplier<T> read) {
-        Set<String> missingKeys = new HashSet<>();
+        Set<String> failedKeys = new HashSet<>();
         return rereadOnFailure(() -> {
             try {
                 return read.get();
             } catch (CorruptObjectException failure) {
                 // The first absence of a key usually means that this owner has collected it, which needs no probe.
-                if (failure.isMissing() && !missingKeys.add(failure.getKey())) {
+                // After any earlier failure of the key, however, the rereader may confirm this one.
+                if (!failedKeys.add(failure.getKey()) && failure.isMissing()) {
                     throwIfSuperseded(ownEpoch);
                 }
                 throw failure;
