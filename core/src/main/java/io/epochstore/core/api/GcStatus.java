@@ -6,7 +6,7 @@ package io.epochstore.core.api;
  * @param garbageChunks the marked chunks whose deletion is not yet recorded
  * @param collectedChunks the deletions that the store has confirmed in this epoch
  * @param markingPending whether truncated or deleted segments await marking
- * @param retentionPaused whether an operator or a clock disagreement has paused retention
+ * @param retentionPaused whether an operator, a clock disagreement or a damaged pause record has paused retention
  */
 public record GcStatus(
         long garbageChunks,

@@ -81,6 +81,28 @@ class PausedRetentionTest {
         });
     }
 
+    @Test
+    void corruptPauseRecordIsReportedAsPause() {
+        runScenario(cluster -> {
+            storeSetting(cluster, new RetentionPause(false, 1));
+            Container owner = cluster.openContainer("a");
+            Writer writer = createExpiringSegment(cluster, owner);
+            cluster.getObjects().get(RetentionPauseRecords.KEY_PREFIX + 1)[0]++;
+            cluster.sleepMillis(60_000);
+            assertThat(cluster.getStartOffset(owner, writer)).isZero();
+            assertThat(owner.getStatus().backlog().gc().retentionPaused()).isTrue();
+
+            cluster.await(owner.setRetention(writer.segmentId(), RetentionPolicy.KEEP_ALL));
+            cluster.await(owner.checkpointNow());
+            cluster.sleepMillis(60_000);
+            assertThat(owner.getStatus().backlog().gc().retentionPaused()).isTrue();
+
+            cluster.getObjects().get(RetentionPauseRecords.KEY_PREFIX + 1)[0]--;
+            cluster.sleepMillis(60_000);
+            assertThat(owner.getStatus().backlog().gc().retentionPaused()).isFalse();
+        });
+    }
+
     private static Writer createExpiringSegment(TestCluster cluster, Container owner) {
         Writer writer = cluster.createSegment(owner, new RetentionPolicy(30_000, 0));
         cluster.append(owner, writer.newAppend(1, "data"));

@@ -191,7 +191,7 @@ final class StateMetrics {
             addCounter("collected.chunks", "Deleted chunks", () -> getGcStatus().collectedChunks());
             addGauge(
                     "retention.paused",
-                    "1 if an operator or a clock disagreement has paused retention",
+                    "1 if an operator, a clock disagreement or a damaged pause record has paused retention",
                     () -> toNumber(getGcStatus().retentionPaused()));
         }
 

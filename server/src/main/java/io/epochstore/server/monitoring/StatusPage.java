@@ -101,7 +101,9 @@ final class StatusPage {
             html.append(renderElement("p", "unhealthy", "The object store is unreachable from at least one node"));
         }
         if (containers.stream().anyMatch(ContainerReport::getRetentionPaused)) {
-            String cause = snapshot.view().assignment().getRetentionPaused() ? "an operator" : "a clock disagreement";
+            String cause = snapshot.view().assignment().getRetentionPaused()
+                    ? "an operator"
+                    : "a clock disagreement or a damaged pause record";
             html.append(renderElement("p", "unhealthy", "Retention is paused by " + cause));
         }
         return html.toString();

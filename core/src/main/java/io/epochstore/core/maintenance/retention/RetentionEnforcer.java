@@ -71,12 +71,13 @@ public final class RetentionEnforcer {
     }
 
     public boolean isPaused() {
-        return gate.isPaused() || clock.isSkewed();
+        return gate.isPaused() || gate.isRecordDamaged() || clock.isSkewed();
     }
 
     private Duration runPass() {
         // At time 0 nothing has expired by age, and size limits still apply.
         long timeMillis = clock.readSafeTimeMillis().orElse(0);
+        gate.rereadDamagedRecord();
         if (gate.isPaused()) {
             return settings.interval();
         }

@@ -1,5 +1,6 @@
 package io.epochstore.core.maintenance.retention;
 
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,8 @@ public final class TruncationGate {
 
     /** Fails if a truncation has an unknown outcome, which ends the epoch. */
     private volatile CompletableFuture<Void> latestBatch = CompletableFuture.completedFuture(null);
+
+    private volatile boolean recordDamaged;
 
     /** {@code paused} is the setting that this node was notified of, which may be outdated. */
     public TruncationGate(MaintenanceContext context, BooleanSupplier paused) {
@@ -43,12 +46,35 @@ public final class TruncationGate {
         var batch = new CompletableFuture<CompletableFuture<Void>>();
         latestBatch = batch.thenCompose(truncations -> truncations);
         try {
-            if (!paused.getAsBoolean() && !records.readLatest().paused()) {
+            if (!paused.getAsBoolean() && !readStoredPause()) {
                 batch.complete(submitTruncations.get());
             }
         } finally {
             batch.complete(CompletableFuture.completedFuture(null));
         }
         awaitBatch();
+    }
+
+    /** Returns whether the latest read found the stored pause damaged, which stops all truncations. */
+    boolean isRecordDamaged() {
+        return recordDamaged;
+    }
+
+    /** Reads a damaged pause record again, and throws if it is still damaged. */
+    void rereadDamagedRecord() {
+        if (recordDamaged) {
+            var _ = readStoredPause();
+        }
+    }
+
+    private boolean readStoredPause() {
+        try {
+            boolean storedPause = records.readLatest().paused();
+            recordDamaged = false;
+            return storedPause;
+        } catch (CorruptObjectException damage) {
+            recordDamaged = true;
+            throw damage;
+        }
     }
 }
