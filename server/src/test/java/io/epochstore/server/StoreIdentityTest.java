@@ -339,6 +339,18 @@ class StoreIdentityTest {
     }
 
     @Test
+    void firstRequestOfABucketCommandIsRefusedDuringZooKeeperOutage() {
+        var records = new EnsembleRecords(
+                cluster.getStore(), UUID.fromString(cluster.getTopology().getClusterId()));
+        Optional<EnsembleRecord> ownGrant = Optional.of(records.requireRecord(1));
+        cluster.getZooKeeper().stopServer(0);
+
+        records.createIfAbsent(2, new EnsembleRecord(7, /* granted= */ false, EnsembleRecord.COMMAND_NODE_ID));
+
+        waitUntil("the request is refused", () -> records.readRecord(3).equals(ownGrant));
+    }
+
+    @Test
     void repeatedRequestIsRefusedDuringZooKeeperOutage() {
         var records = new EnsembleRecords(
                 cluster.getStore(), UUID.fromString(cluster.getTopology().getClusterId()));

@@ -8,6 +8,7 @@ import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.core.bucket.BucketEditor;
 import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.RetirementCheck;
@@ -54,14 +55,10 @@ final class RetirementOptions {
     BucketRecord completeRetirement(StoreOption option, List<Integer> indexes) {
         try (ClusterStore store = ClusterStore.open(option, BucketCommands.CLIENT_NAME)) {
             BucketRecord latest = store.buckets().getRecord();
-            if (!lost) {
-                awaitContainers(
-                        store,
-                        indexes.stream()
-                                .filter(Predicate.not(latest::isRetired))
-                                .toList(),
-                        latest.number());
-            }
+            awaitContainers(
+                    store,
+                    indexes.stream().filter(Predicate.not(latest::isRetired)).toList(),
+                    latest.number());
             var editor = new BucketEditor(
                     store.cluster(),
                     store.stores().getRetryingBuckets(),
@@ -83,6 +80,20 @@ final class RetirementOptions {
         }
     }
 
+    private boolean needsAnyBucket(
+            ContainerStore container,
+            Environment environment,
+            BlockCache cache,
+            List<Integer> indexes,
+            int recordNumber) {
+        if (lost) {
+            return indexes.stream().anyMatch(index -> RetirementCheck.isInLogQuorum(container, environment, index));
+        }
+        // This reads the log.
+        var inspector = new ContainerInspector(container, environment, cache);
+        return indexes.stream().anyMatch(index -> RetirementCheck.needsBucket(inspector, index, recordNumber));
+    }
+
     private void awaitContainers(ClusterStore store, List<Integer> indexes, int recordNumber) {
         Environment environment = store.environment();
         var cache = new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES);
@@ -98,10 +109,8 @@ final class RetirementOptions {
                         MAX_CONCURRENT_CONTAINERS,
                         List.copyOf(remaining),
                         containerId -> {
-                            var inspector =
-                                    new ContainerInspector(store.openContainer(containerId), environment, cache);
-                            if (indexes.stream()
-                                    .noneMatch(index -> RetirementCheck.needsBucket(inspector, index, recordNumber))) {
+                            if (!needsAnyBucket(
+                                    store.openContainer(containerId), environment, cache, indexes, recordNumber)) {
                                 remaining.remove(containerId);
                             }
                         });

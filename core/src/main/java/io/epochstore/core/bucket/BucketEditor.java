@@ -31,7 +31,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Changes a cluster's buckets, each time by creating the next {@link BucketRecord}. Every change may be repeated, and may
@@ -40,9 +39,6 @@ import java.util.stream.IntStream;
 public final class BucketEditor {
     /** The possible numbers of active log buckets. */
     public static final Set<Integer> LOG_BUCKET_COUNTS = Set.of(0, 1, 3);
-
-    /** Appears as the node id in the ensemble records of an editor. */
-    private static final String REQUESTER_NAME = "epochstore-bucket-command";
 
     private final BucketRecords records;
     private final EnsembleRecords ensembles;
@@ -138,7 +134,7 @@ public final class BucketEditor {
     /**
      * Throws if the retirement of bucket {@code index} would stop containers, or discard a log that can be read.
      *
-     * @param lost whether the retirement does not wait for the containers, since the only log bucket is gone
+     * @param lost whether the retirement gives up the logs that only this bucket has
      */
     public void verifyRetirement(int index, boolean lost) {
         BucketRecord latest = readRecord();
@@ -147,13 +143,6 @@ public final class BucketEditor {
             return;
         }
         if (lost) {
-            // A retired bucket would vote that a committed slot of three copies is absent.
-            checkArgument(
-                    IntStream.rangeClosed(1, latest.number())
-                            .mapToObj(number -> records.requireRecord(number).listActive(Role.LOG))
-                            .noneMatch(active -> active.contains(index) && active.size() > 1),
-                    "bucket %s has been one of three log buckets; replace it without --lost",
-                    index);
             checkArgument(!isUsable(latest, index), "bucket %s answers; retire or replace it without --lost", index);
         } else if (latest.listActive(Role.LOG).equals(List.of(index))) {
             checkArgument(
@@ -314,9 +303,10 @@ public final class BucketEditor {
     private void verifyNoNodeRuns() {
         long ensembleId = environment.random().nextLong();
         int number = ensembles.findLatestNumber() + 1;
-        ensembles.createIfAbsent(number, new EnsembleRecord(ensembleId, /* granted= */ false, REQUESTER_NAME));
+        ensembles.createIfAbsent(
+                number, new EnsembleRecord(ensembleId, /* granted= */ false, EnsembleRecord.COMMAND_NODE_ID));
         environment.scheduler().sleep(EnsembleRecords.REQUEST_TIMEOUT);
-        var grant = new EnsembleRecord(ensembleId, /* granted= */ true, REQUESTER_NAME);
+        var grant = new EnsembleRecord(ensembleId, /* granted= */ true, EnsembleRecord.COMMAND_NODE_ID);
         ensembles.createIfAbsent(number + 1, grant);
         checkArgument(
                 Rereader.withBackoff(environment)

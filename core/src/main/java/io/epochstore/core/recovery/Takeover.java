@@ -316,6 +316,11 @@ public final class Takeover {
         return claimDuration;
     }
 
+    /** Returns the record of the latest epoch, if any. Reads no log, and writes nothing. */
+    public Optional<EpochRecord> findLatestRecord() {
+        return store.rereadOnFailure(() -> epochs.findLatest(TakeoverHint.NONE));
+    }
+
     /** Returns the attempt id of the latest successful {@link #claim}. */
     public UUID getAttemptId() {
         return requireNonNull(confirmedAttemptId, "no epoch has been claimed");

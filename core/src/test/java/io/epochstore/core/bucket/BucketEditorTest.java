@@ -168,8 +168,7 @@ class BucketEditorTest {
 
             fixture.editor.changeBuckets(Role.LOG, List.of("b", "c"), List.of());
             fixture.editor.verifyRetirement(1, /* lost= */ false);
-            assertThatThrownBy(() -> fixture.editor.verifyRetirement(1, /* lost= */ true))
-                    .hasMessageContaining("one of three");
+            fixture.editor.verifyRetirement(1, /* lost= */ true);
         });
     }
 

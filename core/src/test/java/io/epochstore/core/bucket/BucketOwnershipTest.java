@@ -329,6 +329,23 @@ class BucketOwnershipTest {
         });
     }
 
+    @Test
+    void servingNodeAcceptsARestoredBucketThatWasDownAtItsStart() {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, false);
+            fixture.copyBucket("extra", "backup");
+            fixture.getObjects("extra").clear();
+            fixture.scheduler.sleep(Duration.ofMinutes(1));
+            fixture.copyBucket("backup", "extra");
+            MonitoredBuckets node = fixture.startWriter(ORIGINAL);
+            assertThat(node.listRestoredBuckets()).containsExactly(1);
+
+            assertThat(node.tryProtectBucket(1)).isTrue();
+
+            assertThat(node.listRestoredBuckets()).isEmpty();
+        });
+    }
+
     private static void addChunkBucketToRenamedStore(BucketFixture fixture) {
         fixture.copyBucket(ORIGINAL, RENAMED);
         addChunkBucket(fixture, RENAMED, true);

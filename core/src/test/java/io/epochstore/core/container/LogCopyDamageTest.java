@@ -14,11 +14,13 @@ import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.core.tools.repair.Repair;
 import io.epochstore.core.tools.repair.RepairOptions;
@@ -250,6 +252,24 @@ class LogCopyDamageTest {
             assertThat(cluster.openStoredSegment("a").getSegment().sealed()).isTrue();
             Writer later = cluster.createSegment(next, "b");
             assertThat(cluster.append(next, later.newAppend(1, "new"))).isZero();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void lostBucketIsNeededOnlyWhileItIsOneOfThreeInTheLatestEpoch(int logBucketCount) {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, logBucketCount);
+            cluster.openContainer("owner").close();
+            cluster.injectFault(request -> request.key().endsWith(".b1"), TRANSIENT_FAILURE);
+            var store = new ContainerStore(
+                    cluster.store.connect("command", cluster.environment, cluster.allocator),
+                    CLUSTER.clusterId(),
+                    CONTAINER_ID);
+            assertThat(RetirementCheck.isInLogQuorum(store, cluster.environment, 1))
+                    .isEqualTo(logBucketCount == 3);
+            assertThat(RetirementCheck.isInLogQuorum(store, cluster.environment, 4))
+                    .isFalse();
         });
     }
 

@@ -109,7 +109,9 @@ final class EnsembleArbiter {
 
     /** Only a fresh view tells another ensemble from this one after a loss of its data. */
     private boolean confirmForeign(EnsembleRecord content) {
-        if (!isOwn(content) && !checkedEnsembleIds.contains(content.ensembleId())) {
+        if (!isOwn(content)
+                && !content.nodeId().equals(EnsembleRecord.COMMAND_NODE_ID)
+                && !checkedEnsembleIds.contains(content.ensembleId())) {
             recordEnsembleId(context.readFreshView());
             checkedEnsembleIds.add(content.ensembleId());
         }

@@ -6,4 +6,7 @@ package io.epochstore.core.format.layout;
  * @param granted true if the ensemble has the store; false if it requests the store from the ensemble that has it
  * @param nodeId the record's author, for messages
  */
-public record EnsembleRecord(long ensembleId, boolean granted, String nodeId) {}
+public record EnsembleRecord(long ensembleId, boolean granted, String nodeId) {
+    /** The author of the records of a bucket command, which belongs to no ensemble. */
+    public static final String COMMAND_NODE_ID = "epochstore-bucket-command";
+}

@@ -8,6 +8,8 @@ import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.metadata.DamagedExtentRow;
 import io.epochstore.core.read.range.ExtentReader;
 import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.core.recovery.Takeover;
+import io.epochstore.runtime.Environment;
 import java.util.Optional;
 
 /** Decides whether a container has left a log bucket for good. */
@@ -31,6 +33,18 @@ public final class RetirementCheck {
                             .flatMap(key -> ExtentReader.listCopies(inspector.getStore(), key).stream())
                             .anyMatch(copy -> copy.bucket() == bucket);
         });
+    }
+
+    /**
+     * Returns whether {@code bucket} is one of three that hold the latest epoch's log. It must not be retired then, even if
+     * it is lost, since it would vote that a committed slot is absent. Needs no answer from it. Blocks.
+     */
+    public static boolean isInLogQuorum(ContainerStore store, Environment environment, int bucket) {
+        return new Takeover(store, environment)
+                .findLatestRecord()
+                .map(latest -> latest.snapshot().placement().logBuckets())
+                .filter(logBuckets -> logBuckets.size() > 1 && logBuckets.contains(bucket))
+                .isPresent();
     }
 
     private static boolean inheritsFrom(JournalState journal, int bucket) {
