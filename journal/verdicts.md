@@ -76,7 +76,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | `repair` releases a permanent journal slot | [Fixed](bug-repair-frees-first-journal-slot.md) | |
 | RSS can exceed the memory size | Open | Not tried |
 | Takeover bound excludes retries and waits | Open | Not tried, except for memory and bucket outages, above |
-| Append outlasts its request timeout | Open | No fix tried. A read did so too, in one cluster simulation. [Each acknowledgement now restarts it](bug-progressing-upload-times-out.md) too |
+| Append outlasts its request timeout | Open | No fix tried. A read did so too, in one cluster simulation |
 | Resumed client fences healthy writers | No bug | Opening a writer id fences its previous holder, as documented |
 | Fallback to gRPC is silent and permanent | No bug | It costs only speed. A metric is a missing feature |
 | Node without a token receives containers | [Fixed](bug-drain-to-node-without-token.md) | Unless no other node can take them |
