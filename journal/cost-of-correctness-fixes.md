@@ -1,0 +1,36 @@
+# Cost of the correctness fixes
+
+This compares dd8c34d9, before the fixes, with bc56cf4e. Later commits were not measured, and nothing was tuned.
+
+## Method
+
+Both commits were built on one 32-core AMD EPYC virtual machine that ran nothing else; its host had other tenants.
+Three runs of each alternated, dd8c34d9 first, without a warmup run. Lists have every run, in order. Times are in ms.
+
+```sh
+export AWS_ACCESS_KEY_ID=epochstore AWS_SECRET_ACCESS_KEY=epochstore AWS_EC2_METADATA_DISABLED=true
+bin/epochstore --version && bin/epochstore train    # once in each checkout
+bin/epochstore bench workloads/fleet-slice.json --report report.json
+```
+
+## `fleet-slice`
+
+Every run was valid, acknowledged 187.5 MB/s, read back 15.0 GB, and had no violation or unexplained takeover.
+
+| Figure | Target | dd8c34d9 | bc56cf4e | Change of the median |
+|---|---|---|---|---|
+| `ackP50Ms` | | 133, 132, 134 | 162, 163, 163 | +23% |
+| `ackP99Ms` | 250 | 239, 242, 242 | 278, 277, 277 | +14%; **now missed** |
+| `ackMaxMs` | | 406, 436, 430 | 442, 458, 494 | +6% |
+| `plannedStallP99Ms` | | 388, 333, 341 | 442, 440, 380 | +29% |
+| `takeoverP99Ms` | | 1,658, 723, 975 | 514, 504, 461 | -48% |
+| `mbPerCpuSecond` | 1.75 times 0.1.0 | 182, 196, 175 | 182, 170, 163 | -7%; already missed |
+| `sustainedMBps` | | 172, 172, 174 | 175, 170, 170 | -1% |
+| `putsPerGB` | 2,500 | 2,424, 2,423, 2,414 | 2,419, 2,421, 2,418 | 0% |
+| `getsPerGB` | | 541, 572, 522 | 2,378, 2,473, 2,441 | 4.5 times |
+| `requestDollarsPerTB` | | 12.4, 12.5, 12.4 | 13.1, 13.2, 13.2 | +6% |
+| `peakNodeRssMB` | 2,048 | 1,314, 1,259, 1,271 | 1,253, 1,367, 1,341 | +6% |
+| Wait for the host's CPUs, in s | | 12, 19, 177 | 2, 310, 48 | |
+
+The added 30 ms and GETs are consistent with the [confirmation of log slots](../docs/takeover.md#commit), but no fix was measured separately.
+The CPU cost is uncertain: the ranges overlap, and the wait for the host's CPUs varied widely.
