@@ -53,7 +53,12 @@ final class EpochScope {
         tableStore =
                 new TableStore(store, tasks, node.blockCache(), node.config().table());
         takeoverAccount = node.takeoverBudget().openAccount(loadBytesPerSecond);
-        takeover = new Takeover(takeoverStore, environment, takeoverAccount, this::verifyJournalEnd);
+        takeover = new Takeover(
+                takeoverStore,
+                environment,
+                takeoverAccount,
+                this::verifyJournalEnd,
+                node.config().getExpectedJournalLength());
     }
 
     Environment getEnvironment() {
