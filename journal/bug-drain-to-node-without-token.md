@@ -7,6 +7,8 @@ About half of the writers of a 0.1.0 client failed, since it does not retry a re
 
 **Fix.** It receives containers only if no other node can.
 
+**Failed attempt.** The first version ranked such a node with the degraded ones even if it was the only other node, so a stalled container did not move. An independent model tester found that; `ProgressPolicyTest` covers it.
+
 **Cost.** During a rolling change of credentials, up to half of the nodes take no share of a drain, and balancing does not relieve them.
 
 **Test.** `ControllerTest.drainAvoidsMemberThatLacksCredential`.

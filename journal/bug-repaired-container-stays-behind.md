@@ -6,8 +6,8 @@
 
 **Cause.** The repair recorded too low a log end. It stopped counting at a lost slot that it had reported, and it could not count the slots that a lost checkpoint had collected.
 
-**Fix.** The end follows the last replayed chunk. If a table chunk of a lost record survives, and no newer log chunk does, the repair records that the end is unknown.
+**Fix.** The end follows the last replayed chunk. The case of the checkpoint is [still open](bug-lossless-repair-needs-seals.md).
 
-**Cost.** In that last case, evidence no longer shows a further loss of all log chunks after the checkpoint.
+**Cost.** None.
 
-**Tests.** `LostTailTest.repairOfAPipelinedChunkSatisfiesTheEvidence` and `repairOfTheLastCheckpointRecordSatisfiesTheEvidence`.
+**Tests.** `LostTailTest.repairOfAPipelinedChunkSatisfiesTheEvidence`.

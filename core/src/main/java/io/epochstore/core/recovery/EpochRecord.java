@@ -52,9 +52,6 @@ public record EpochRecord(
         long lastSkippedEpoch) {
     public static final long ALL_SLOTS = Long.MAX_VALUE;
 
-    /** The {@link #repairedLogEnd} if the last slots may have been collected after a checkpoint whose record is lost. */
-    public static final long UNKNOWN_LOG_END = ALL_SLOTS - 1;
-
     private static final int JOURNAL_SEAL_COUNT_TAG = 1;
     private static final int RESERVED_UNTIL_TAG = 2;
     private static final int SEALS_TAG = 4;

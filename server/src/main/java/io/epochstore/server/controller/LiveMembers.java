@@ -72,7 +72,15 @@ final class LiveMembers {
     }
 
     Map<Long, Availability> getAvailabilities() {
-        return Maps.toMap(entries.keySet(), this::getAvailability);
+        boolean avoidsRefusing = entries.keySet().stream()
+                .anyMatch(
+                        member -> !isRefusing(member) && getAvailability(member).isDestination());
+        return Maps.toMap(entries.keySet(), member -> {
+            Availability availability = getAvailability(member);
+            return avoidsRefusing && isRefusing(member) && availability.isDestination()
+                    ? Availability.DEGRADED
+                    : availability;
+        });
     }
 
     Uptime getUptime(long member) {
@@ -216,11 +224,12 @@ final class LiveMembers {
                 || hasUnservedDemand(member)) {
             return Availability.DEGRADED;
         }
-        // During a rolling change of credentials, failover and drain need these members if they are the majority.
-        if (refusingMembers.contains(member) && 2 * refusingMembers.size() <= entries.size()) {
-            return Availability.DEGRADED;
-        }
-        return health.isCongested() ? Availability.CONGESTED : Availability.ACCEPTING;
+        return health.isCongested() || isRefusing(member) ? Availability.CONGESTED : Availability.ACCEPTING;
+    }
+
+    /** During a rolling change of credentials, failover and drain need the members that lack one if they are the majority. */
+    private boolean isRefusing(long member) {
+        return refusingMembers.contains(member) && 2 * refusingMembers.size() <= entries.size();
     }
 
     private BitSet getCredentials(long member) {

@@ -3,7 +3,6 @@ package io.epochstore.server.controller;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
-import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.controller.MemberStateMachine.Suspicion;
 import io.epochstore.server.heartbeat.PeerHealth;
@@ -135,7 +134,7 @@ final class MembershipPolicy {
         Suspicion current = Suspicion.NONE;
         if (health.isSilent()) {
             current = Suspicion.SILENCE;
-        } else if (health.hasStoreHealth(StoreHealth.UNREACHABLE)
+        } else if (cluster.lacksStore(entry.getMember())
                 && (previous == Suspicion.STORE_FAILURE || cluster.isStoreFailureLocal(entry.getMember()))) {
             current = Suspicion.STORE_FAILURE;
         }
@@ -173,9 +172,8 @@ final class MembershipPolicy {
     private boolean mayBeLive(MemberEntry entry, Observation cluster) {
         Member member = entry.getMember();
         return switch (cluster.getHealth(entry)) {
-            case PeerHealth.Alive health ->
-                !health.hasStoreHealth(StoreHealth.UNREACHABLE)
-                        || (entry.getLive() && !isStoreFailureConfirmed(member, cluster));
+            case PeerHealth.Alive _ ->
+                !cluster.lacksStore(member) || (entry.getLive() && !isStoreFailureConfirmed(member, cluster));
             case PeerHealth.Missing.UNKNOWN -> entry.getLive();
             case PeerHealth.Missing.SILENT -> entry.getLive() && !isSilenceConfirmed(member, cluster.nowNanos());
             case PeerHealth.Missing.REFUSED -> false;

@@ -51,6 +51,17 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
                         || (lacksLog && health.heartbeat().getLogHealth() == StoreHealth.VERIFIED));
     }
 
+    /** Returns whether {@code member} lacks a bucket, unless it can commit appends and every live member lacks one too. */
+    boolean lacksStore(Member member) {
+        PeerHealth health = getHealth(member.getIncarnation());
+        StoreHealth logHealth = health.heartbeat().getLogHealth();
+        return health.hasStoreHealth(StoreHealth.UNREACHABLE)
+                && ((logHealth != StoreHealth.VERIFIED && logHealth != StoreHealth.REACHABLE)
+                        || view.getLiveMembers().stream()
+                                .map(this::getHealth)
+                                .anyMatch(peer -> !peer.isFailed() && !peer.hasStoreHealth(StoreHealth.UNREACHABLE)));
+    }
+
     /** Returns whether {@code member} will read the next assignment. Requires the registrations. */
     boolean reachesZooKeeper(long member) {
         return view.registrations().containsKey(member)

@@ -100,6 +100,22 @@ class MembershipPolicyTest extends ControllerFixture {
     }
 
     @Test
+    void memberThatRegainsItsLogRejoinsWhileChunkBucketIsDownForAll() {
+        for (long member = 1; member <= 3; member++) {
+            storeHealths.put(member, StoreHealth.UNREACHABLE);
+            StoreHealth logHealth = member == 2 ? StoreHealth.UNREACHABLE : StoreHealth.VERIFIED;
+            heartbeatEdits.put(member, heartbeat -> heartbeat.setLogHealth(logHealth));
+        }
+        runForSeconds(4);
+        assertThat(getLiveIncarnations()).containsExactly(1L, 3L);
+
+        heartbeatEdits.put(2L, heartbeat -> heartbeat.setLogHealth(StoreHealth.VERIFIED));
+        runForSeconds(1);
+
+        assertThat(getLiveIncarnations()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
     void memberWithoutLogFailsOverWhileChunkBucketIsDownForAll() {
         for (long member = 1; member <= 3; member++) {
             storeHealths.put(member, StoreHealth.UNREACHABLE);

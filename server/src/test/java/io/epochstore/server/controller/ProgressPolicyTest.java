@@ -268,6 +268,21 @@ class ProgressPolicyTest extends ControllerFixture {
     }
 
     @Test
+    void stalledContainerMovesToTheOnlyOtherMemberAlthoughItLacksCredential() {
+        failures.put(3L, PeerHealth.Missing.REFUSED);
+        registrations.remove(3L);
+        heartbeatEdits.put(1L, heartbeat -> heartbeat.setCredentialBits(ByteString.copyFrom(new byte[] {0b11})));
+        heartbeatEdits.put(2L, heartbeat -> heartbeat.setCredentialBits(ByteString.copyFrom(new byte[] {0b01})));
+        runForSeconds(30);
+        assertThat(countContainers(1)).isPositive();
+
+        stalls = (owner, _) -> owner == 1;
+        runForSeconds(15);
+
+        assertThat(countContainers(1)).isZero();
+    }
+
+    @Test
     void balancingAvoidsMemberThatLacksCredential() {
         for (long member = 1; member <= 3; member++) {
             byte[] bits = {(byte) (member == 2 ? 0b01 : 0b11)};

@@ -38,7 +38,7 @@ final class LogReplay {
         this.output = output;
     }
 
-    void replayLog(LogSalvage log, SurvivingRows rows, JournalSalvage journal, TableSalvage tables) {
+    void replayLog(LogSalvage log, SurvivingRows rows, JournalSalvage journal) {
         replayedEnd = Math.max(journal.getCheckpointedLogEnd(), log.getSlots().getProvenOffset());
         nextSerial = rows.getNextSerial();
         lastCommitTimeMillis = rows.getLastCommitTimeMillis();
@@ -63,12 +63,6 @@ final class LogReplay {
                     }
                 }
             }
-        }
-        // The checkpoint of a lost record may have collected the last slots, and its tables do not say how many.
-        if (!journal.isLogStartExact(journal.getState().epoch())
-                && tables.hasUndecidedChunk()
-                && lastCommitTimeMillis == rows.getLastCommitTimeMillis()) {
-            replayedEnd = EpochRecord.UNKNOWN_LOG_END;
         }
         context.getLostEnds().forEach(this::addLostChunk);
         addSuspectIntervals();

@@ -81,7 +81,7 @@ final class Rebuild {
         segments = new SegmentDrafts(tables);
         rows = new SurvivingRows(tables, codec, segments, writers, output);
         replay = new LogReplay(context, segments, writers, output);
-        replay.replayLog(log, rows, journal, tables);
+        replay.replayLog(log, rows, journal);
         segments.deleteSupersededSegments();
         segments.distrustAgeLimits();
         disposal = new Disposal(context, journal, tables, rows, inventory);

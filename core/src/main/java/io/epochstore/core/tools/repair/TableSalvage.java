@@ -163,11 +163,6 @@ final class TableSalvage {
         return ordered;
     }
 
-    /** Returns whether a chunk survives that a lost record may have published. */
-    boolean hasUndecidedChunk() {
-        return sources.stream().anyMatch(source -> source.chunk().status() == Status.UNDECIDED);
-    }
-
     /** Returns a damaged chunk that may have held a row whose key starts with {@code prefix}. */
     Optional<ChunkKey> findLossCause(byte[] prefix) {
         return lostRanges.stream()

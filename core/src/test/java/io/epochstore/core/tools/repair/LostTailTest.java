@@ -8,6 +8,7 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.journal.JournalEdit;
@@ -197,7 +198,13 @@ class LostTailTest {
 
             assertThat(cluster.runRepair()).isNotEmpty();
 
-            assertSegmentIsOpen(cluster, owner.evidence(), owner.segmentId(), 1);
+            CompletableFuture<SegmentInfo> lookup =
+                    cluster.startNode(owner.evidence()).container().getSegmentInfo(owner.segmentId());
+            cluster.environment.scheduler().awaitCompletion(lookup);
+            KnownBug.expectFailure(
+                    "bug-lossless-repair-needs-seals",
+                    () -> assertThat(lookup)
+                            .isCompletedWithValueMatching(info -> !info.sealed() && info.length() == 1));
         });
     }
 
@@ -358,9 +365,7 @@ class LostTailTest {
             assertThat(cluster.runRepair()).isNotEmpty();
             boolean reusesOffsets = reusesOffsets(cluster, owner, owner.evidence());
 
-            KnownBug.expectFailure(
-                    "bug-lost-checkpoint-and-later-log",
-                    () -> assertThat(reusesOffsets).isFalse());
+            assertThat(reusesOffsets).isFalse();
         });
     }
 
