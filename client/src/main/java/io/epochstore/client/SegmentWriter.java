@@ -168,10 +168,13 @@ public final class SegmentWriter implements AutoCloseable {
 
     /**
      * Blocks while so many appends are unacknowledged that a further one might reach its request timeout behind them. Call it
-     * before each append of an upload that is faster than the network.
+     * before each append of an upload that is faster than the network. On a thread of the client, whose wait would stop the acknowledgements, it returns at once.
      */
     public void awaitUploadWindow() {
         EventLoop loop = pipeline.getLoop();
+        if (loop.isLoopThread() || loop.getCallbacks().isCallbackThread()) {
+            return;
+        }
         loop.awaitResult(CompletableFuture.allOf().thenComposeAsync(unused -> session.whenUploadWindowOpens(), loop));
     }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
@@ -243,6 +244,19 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
 
         callbacks.forEach(callback -> assertFailed(callback, IllegalStateException.class));
         assertThat(second.join().sequence()).isEqualTo(2);
+    }
+
+    @Test
+    void streamAcceptsWritesOnTheEventLoop() throws Exception {
+        var stream = new SegmentOutputStream(openWriter(nodeA, SEGMENT_ID));
+        var write = new FutureTask<>(() -> {
+            stream.write(new byte[1 << 20]);
+            return true;
+        });
+
+        client.getAppendPipeline().getLoop().execute(write);
+
+        assertThat(write.get()).isTrue();
     }
 
     @Test

@@ -7,7 +7,9 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.simulator.StoreRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Work that waits for a budget is served in bounded time. */
@@ -15,6 +17,37 @@ class StarvationTest {
     /** Grants one read at a time. */
     private static final ContainerConfig SMALL_READ_BUDGET = ContainerConfig.DEFAULT.withMemory(
             new MemorySettings(1 << 30, 1 << 28, 1 << 24, 1 << 15, 1 << 24, 1 << 24, 1 << 24, 1 << 24));
+
+    @Test
+    void closedReadDoesNotWaitForThePageThatAnotherLoads() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    cluster.append(container, writer.newAppend(1, "x"));
+                    cluster.await(container.checkpointNow());
+                    cluster.injectFault(
+                            request -> request.operation() == StoreRequest.Operation.READ
+                                    && request.key().contains("/pack/"),
+                            TestCluster.TRANSIENT_FAILURE);
+                    // The second read of a page loads it, and the third waits for that.
+                    List<RangeRead> reads = Stream.generate(
+                                    () -> cluster.await(container.openRead(writer.segmentId(), 0, 1)))
+                            .limit(3)
+                            .toList();
+                    CompletableFuture<?> next = reads.getLast().readNext();
+                    cluster.sleepMillis(1000);
+
+                    reads.getLast().close();
+                    cluster.sleepMillis(1000);
+
+                    assertThat(next).isCompletedExceptionally();
+                    reads.forEach(RangeRead::close);
+                    cluster.clearFaults();
+                });
+    }
 
     @Test
     void cancelledReadOfAFailingObjectBlocksNoOtherRead() {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -216,6 +217,40 @@ class TailTest {
             cluster.sleepMillis(1000);
             assertThat(listener.textById).containsEntry(1L, "one");
         });
+    }
+
+    @Test
+    void smallWindowsOfManySubscriptionsCostNoRequestEach() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    int subscriptionCount = 600;
+                    int length = 20;
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    cluster.append(container, writer.newAppend(1, "x".repeat(length)));
+                    cluster.await(container.compactNow());
+                    var requestCount = new AtomicInteger();
+                    cluster.store.addObserver(
+                            request -> requestCount.addAndGet(request.key().contains("/segment/") ? 1 : 0));
+                    var listener = new RecordingListener();
+                    TailSession<Long> session = container.openTailSession(listener);
+                    for (long id = 0; id < subscriptionCount; id++) {
+                        session.subscribe(id, writer.segmentId(), 0);
+                        session.setLimit(id, 1);
+                    }
+
+                    for (int round = 0; round < 10 * length; round++) {
+                        cluster.sleepMillis(200);
+                        listener.textById.forEach((id, text) -> session.setLimit(id, text.length() + 1));
+                    }
+
+                    assertThat(listener.textById.values())
+                            .hasSize(subscriptionCount)
+                            .containsOnly("x".repeat(length));
+                    assertThat(requestCount).hasValueLessThan(2 * subscriptionCount);
+                });
     }
 
     @Test

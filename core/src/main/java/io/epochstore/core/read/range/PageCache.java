@@ -11,6 +11,7 @@ import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
+import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -253,7 +254,7 @@ final class PageCache {
 
         private Optional<ObjectContent> awaitPage(Page page, ByteRange range) {
             try {
-                environment.scheduler().awaitCompletion(page.loadEnded);
+                TaskScope.getBoundOr(environment.scheduler()).awaitCompletion(page.loadEnded);
                 return copyRange(page, range);
             } finally {
                 releasePage(page);

@@ -126,9 +126,13 @@ final class CatchUp {
             }
         } else if (refused || !acceptsData()) {
             subscription.pause();
+            // A limit within a loaded buffer would otherwise cost a GET for each window.
+            boolean withinBuffer = reader != null && reader.getNextOffset() < subscription.nextOffset;
             if (reader == null
                     || pauseExpired
-                    || (!subscription.isBelowLimit() && scheduler.hasWaiters(subscription.subscriber))) {
+                    || (!withinBuffer
+                            && !subscription.isBelowLimit()
+                            && scheduler.hasWaiters(subscription.subscriber))) {
                 close();
             } else {
                 pauseTimer.startIfIdle(PAUSE_TIMEOUT);
@@ -165,6 +169,7 @@ final class CatchUp {
     /** Returns false if the subscription refuses a buffer, which then stays in {@code source} and charged. */
     private boolean deliverLoaded(SegmentReader source) {
         List<ByteBuf> delivered = new ArrayList<>();
+        long firstOffset = subscription.nextOffset;
         try {
             for (ByteBuf bytes = source.peekLoaded(); bytes != null; bytes = source.peekLoaded()) {
                 if (!acceptsData()
@@ -177,11 +182,13 @@ final class CatchUp {
                     return false;
                 }
                 delivered.add(source.takeLoaded());
-                pauseTimer.cancel();
-                pauseExpired = false;
             }
             return true;
         } finally {
+            if (subscription.nextOffset > firstOffset) {
+                pauseTimer.cancel();
+                pauseExpired = false;
+            }
             dispatcher.flushListeners();
             delivered.forEach(ByteBuf::release);
         }

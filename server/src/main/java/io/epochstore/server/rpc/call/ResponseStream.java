@@ -59,6 +59,10 @@ public final class ResponseStream<T> {
         });
     }
 
+    public boolean isTerminated() {
+        return termination.isDone();
+    }
+
     /** Runs {@code listener} when the call is finished or cancelled. */
     public void addTerminationListener(Runnable listener) {
         Futures.addListener(termination, listener);

@@ -68,6 +68,9 @@ final class RangeReadCall {
             } catch (CancellationException _) {
                 // The client has cancelled the call, which is not an error.
             } catch (RuntimeException | OutOfMemoryError failure) {
+                if (responses.isTerminated()) {
+                    return; // The cancellation has closed the read, which must not count as an error.
+                }
                 responses.sendResponse(new PayloadResponse(
                         ReadResponse.newBuilder()
                                 .setError(router.toError(containerId, failure))
