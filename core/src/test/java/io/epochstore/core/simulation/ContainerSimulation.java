@@ -27,7 +27,6 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
-import io.epochstore.runtime.TaskScope;
 import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
@@ -323,8 +322,6 @@ final class ContainerSimulation {
                 .entrySet()
                 .removeIf(object ->
                         cluster.getBuckets().isRetired(object.getKey()) && !monitor.isPermanent(object.getKey()));
-        // As on a node, a wait for a completed future is then no event. Nothing else can reach the copy.
-        Environment scoped = environment.withScheduler(new TaskScope(scheduler));
-        return new Fsck(copy, cluster.getClusterRecord(), scoped, FsckOptions.FULL).run();
+        return new Fsck(copy, cluster.getClusterRecord(), environment, FsckOptions.FULL).run();
     }
 }
