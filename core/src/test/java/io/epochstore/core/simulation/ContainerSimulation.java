@@ -175,9 +175,7 @@ final class ContainerSimulation {
 
     private void readBackAndDeleteSegments() {
         var reads = new ReadRequests(history, choices);
-        var progress = new ReadBackProgress();
         retryOnEachContainer("read back all segments", context -> {
-            progress.beginAttempt(context.getContainer());
             context.callContainer(container -> container.setRetentionPaused(true));
             if (choices.drawOneIn(2)) {
                 context.callContainer(Container::compactNow);
@@ -193,8 +191,8 @@ final class ContainerSimulation {
                             == context.getContainer().getStatus().containerId())
                     .filter(segmentId -> !listedIds.contains(segmentId))
                     .forEach(segmentId -> history.addEvent(new Absent(segmentId, span)));
-            progress.runRemaining("read", listedIds, segmentId -> reads.readRetainedBytes(context, segmentId));
-            progress.runRemaining("look up", listedIds, segmentId -> reads.findAppendsByTime(context, segmentId));
+            listedIds.forEach(segmentId -> reads.readRetainedBytes(context, segmentId));
+            listedIds.forEach(segmentId -> reads.findAppendsByTime(context, segmentId));
         });
         // Not recorded: the invariants treat the segments as complete up to the read-back.
         retryOnEachContainer(
