@@ -6,7 +6,7 @@
 
   <groupId>io.epochstore</groupId>
   <artifactId>epochstore-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>Long-term storage for stream segments, as immutable chunks on an object store.</description>
 

@@ -78,7 +78,7 @@ spec:
               app: epochstore
       containers:
         - name: node
-          image: epochstore:0.1.0
+          image: epochstore:0.2.0
           args:
             - node
             - --config=/etc/epochstore/config/node.yaml

@@ -25,7 +25,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "epochstore",
         description = "Long-term storage for stream segments on an object store.",
-        version = "epochstore 0.1.0",
+        version = "epochstore 0.2.0",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT)
