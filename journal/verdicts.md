@@ -40,7 +40,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Heap with all budgets full | Open | Not tried. [One table merge](bug-many-names-exhaust-heap.md) is known to exhaust it |
 | Takeovers wait for memory without a bound | [Open](bug-takeover-waits-for-memory.md) | Reproduced |
 | Surviving 0.1.0 process blocks containers | Open | Reproduced on real processes; no fix tried |
-| Calls exceed 30 s after a restart of all nodes | Open | Not tried |
+| Calls exceed 30 s after a restart of all nodes | Open | No fix tried. A model tester saw such calls again, after successive crashes of several nodes |
 | One damaged table block stops all mutations of a container | [Open](bug-damaged-block-stops-mutations.md) | Reproduced in a test; no fix tried |
 | Node that alone gets wrong reads keeps its containers | [Open](bug-node-with-wrong-reads-keeps-container.md) | Reproduced |
 | Temporary 404s fail reads and end a starting node | Partly open | [Fixed](bug-starting-node-exits.md) for the start, [open](bug-wrong-404s-fail-reads.md) for reads |
@@ -85,7 +85,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | **Gaps in the checks** | | |
 | `verify buckets` fails intermittently | Open | [One cause is fixed](bug-starting-node-exits.md). CI does not run it |
 | Repair simulation with six buckets fails outside CI | [Fixed](bug-repair-restores-deleted-segment.md) | CI runs its three failing seeds |
-| Long simulations were not repeated | Open | No run of 150,000 takeovers is recorded for stored format 4 |
+| Long simulations were not repeated | Open | No run of 150,000 takeovers is recorded for stored format 4. About one seed in several thousand fails: a renewal restarts the final read-back, the event limit is reached, or a takeover exceeds 3 s by 10 ms |
 | Simulated client of large batches was changed | Open | A model's review found that the change hides the refusal above. It was not undone |
 | Refusals of a container that was damaged are excused | Open | A model's review accepted the case, but found that the excuse has no age limit |
 | Cluster simulation was narrowed | Open | A model's review showed that two exemptions hide faults. They remain |

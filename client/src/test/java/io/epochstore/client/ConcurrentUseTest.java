@@ -260,6 +260,29 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void callbackThatJoinsACombinedStageFails() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var first = writer.append(PAYLOAD);
+        var second = writer.append(PAYLOAD);
+        var combined = first.thenCombine(second, (earlier, later) -> later.offset());
+        var started = new CompletableFuture<Void>();
+        var callback = first.thenRun(() -> {
+            started.complete(null);
+            combined.join();
+        });
+        nodeA.takeAppends(2).forEach(append -> append.acknowledge(0));
+        started.join();
+
+        KnownBug.expectFailure(
+                "bug-composed-join-deadlocks",
+                () -> assertThat(callback.handle((value, failure) -> failure))
+                        .succeedsWithin(Duration.ofSeconds(1))
+                        .isNotNull());
+        combined.complete(0L);
+        second.join();
+    }
+
+    @Test
     void smallAppendDoesNotOvertakeWaiterForBufferMemory() throws Exception {
         reconnectClient(createConfig().setAppendBufferBytes(10_000));
         SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
