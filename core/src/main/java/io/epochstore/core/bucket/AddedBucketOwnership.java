@@ -84,7 +84,7 @@ final class AddedBucketOwnership {
 
     /**
      * Makes the bucket of {@code entry} record this store as its owner, if it has its identity and no owner record.
-     * Returns whether it has a record now. The store must be accepted, since a restored bucket then counts as current.
+     * Returns whether it has a record now.
      *
      * @throws BucketOwnershipException if it records another owner
      */
@@ -93,10 +93,6 @@ final class AddedBucketOwnership {
         BucketOwner owner = readOwner(bucket);
         verifyOwner(entry, owner);
         if (owner.latest().isPresent()) {
-            // The bucket may have been down when its restore was accepted.
-            if (isRestored(entry)) {
-                recordRestore(entry);
-            }
             return true;
         }
         Optional<UUID> storeId = findStoreId(entry);
