@@ -34,3 +34,7 @@ Every run was valid, acknowledged 187.5 MB/s, read back 15.0 GB, and had no viol
 
 The added 30 ms and GETs are consistent with the [confirmation of log slots](../docs/takeover.md#commit), but no fix was measured separately.
 The CPU cost is uncertain: the ranges overlap, and the wait for the host's CPUs varied widely.
+
+## `zonal-log`
+
+The result is inconclusive: the host was overloaded, and three of the six runs were invalid. `ackP50Ms` was 81, 82, 67 before, and 119, 99, 97 after.

@@ -37,7 +37,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | One lookup by time differed between two old commits | Open | Not tried; its seed is unknown. It skipped nothing |
 | **Crashes and hangs** | | |
 | Starting node exits on temporary store errors | [Fixed](bug-starting-node-exits.md) | |
-| Heap with all budgets full | Open | Not tried. [One table merge](bug-many-names-exhaust-heap.md) is known to exhaust it |
+| Heap with all budgets full | Open | Not tried. [One table merge](bug-many-names-exhaust-heap.md) that exhausted it is fixed |
 | Takeovers wait for memory without a bound | [Open](bug-takeover-waits-for-memory.md) | Reproduced |
 | Surviving 0.1.0 process blocks containers | Open | Reproduced on real processes; no fix tried |
 | Calls exceed 30 s after a restart of all nodes | Open | No fix tried. A model tester saw such calls again, after successive crashes of several nodes |

@@ -38,8 +38,7 @@ final class BlockIndex {
     static BlockIndex decode(TableChunkDescriptor chunk, BinaryReader reader) {
         BlockIndex index = decode(chunk.key(), chunk.sizeBytes() - chunk.indexSizeBytes(), reader);
         reader.check(
-                Arrays.equals(
-                        UserTextRange.widenUpperBound(index.entries.getLast().lastKey()), chunk.lastKey()),
+                Arrays.equals(UserTextRange.widenUpperBound(index.getLastKey()), chunk.lastKey()),
                 "the last key of the index does not match descriptor %s",
                 chunk);
         return index;
@@ -73,6 +72,10 @@ final class BlockIndex {
 
     int getBlockCount() {
         return entries.size();
+    }
+
+    byte[] getLastKey() {
+        return entries.getLast().lastKey();
     }
 
     Entry getEntry(int blockNumber) {

@@ -52,6 +52,25 @@ final class BlockLoader {
         blockLoads = new SingleFlight<>(scheduler, "table-block-load");
     }
 
+    /**
+     * Returns the index at which a read from {@code start} begins in the result of {@link SortedRun#findChunks}. It loads
+     * indexes only if the bounds of several {@code chunks} contain {@code start}.
+     */
+    CompletableFuture<Integer> findChunkIndex(List<TableChunkDescriptor> chunks, KeyBound start) {
+        if (chunks.size() < 2 || !start.isAfter(chunks.get(1).firstKey())) {
+            return CompletableFuture.completedFuture(0);
+        }
+        int middleIndex = chunks.size() / 2;
+        if (!start.isAfter(chunks.get(middleIndex).firstKey())) {
+            return findChunkIndex(chunks.subList(0, middleIndex), start);
+        }
+        return loadIndex(chunks.get(middleIndex - 1))
+                .thenCompose(index -> start.isAfter(index.getLastKey())
+                        ? findChunkIndex(chunks.subList(middleIndex, chunks.size()), start)
+                                .thenApply(found -> middleIndex + found)
+                        : findChunkIndex(chunks.subList(0, middleIndex), start));
+    }
+
     /** Loads the block of {@code chunk} that holds the first key after {@code start}. */
     CompletableFuture<Window> loadBlockAt(TableChunkDescriptor chunk, KeyBound start, CacheMode mode) {
         return loadIndex(chunk).thenCompose(index -> loadWindow(chunk, index, index.findBlock(start), 1, mode));

@@ -26,9 +26,6 @@ final class MergePolicy {
     /** The limit on level-0 chunks, as a multiple of {@link TableSettings#level0MergeThreshold}. */
     private static final int LEVEL0_LIMIT_FACTOR = 8;
 
-    private static final Comparator<TableKey> WRITE_ORDER =
-            Comparator.comparingLong(TableKey::epoch).thenComparingLong(TableKey::offset);
-
     private final TableSettings settings;
     private final NavigableMap<Integer, List<TableChunkDescriptor>> levels;
 
@@ -73,16 +70,17 @@ final class MergePolicy {
         if (level == 0) {
             return Stream.of(planMove(getLevel(0), findOverlap(target, getLevel(0))));
         }
-        return getLevel(level).stream()
-                .map(source -> new Candidate(source, findOverlap(target, List.of(source))))
-                .sorted(Comparator.comparing(Candidate::findOldestKey, WRITE_ORDER))
-                .map(candidate -> isTooWide(candidate)
-                        ? planSplit(candidate)
-                        : planMove(List.of(candidate.source()), candidate.overlap()));
+        return new SortedRun(getLevel(level))
+                .listMergeUnits().stream()
+                        .map(source -> new Candidate(source, findOverlap(target, source)))
+                        .sorted(Comparator.comparing(Candidate::findOldestKey, SortedRun.WRITE_ORDER))
+                        .map(candidate -> isTooWide(candidate)
+                                ? planSplit(candidate)
+                                : planMove(candidate.source(), candidate.overlap()));
     }
 
     private boolean isTooWide(Candidate candidate) {
-        return candidate.overlap().size() > 1
+        return candidate.listOverlapUnits().size() > 1
                 && sumSizeBytes(candidate.overlap()) > (long) settings.levelSizeRatio() * settings.chunkSizeBytes();
     }
 
@@ -90,26 +88,33 @@ final class MergePolicy {
         List<TableChunkDescriptor> inputs = new ArrayList<>(overlap);
         inputs.addAll(sources);
         int outputLevel = sources.getFirst().level() + 1;
-        int outputCount = Math.toIntExact(Math.ceilDiv(sumSizeBytes(inputs), settings.chunkSizeBytes()));
-        return new MergePlan(inputs, outputLevel, outputCount, List.of(), findDeeperChunks(outputLevel));
+        return new MergePlan(inputs, outputLevel, countOutputs(inputs), List.of(), findDeeperChunks(outputLevel));
+    }
+
+    private int countOutputs(List<TableChunkDescriptor> inputs) {
+        return Math.toIntExact(Math.ceilDiv(sumSizeBytes(inputs), settings.chunkSizeBytes()));
     }
 
     /** Splits a chunk within its level. That bounds the merges of its parts, which also skip the chunks between them. */
     private MergePlan planSplit(Candidate candidate) {
-        List<TableChunkDescriptor> overlap = candidate.overlap();
+        List<List<TableChunkDescriptor>> overlap = candidate.listOverlapUnits();
         List<byte[]> splitKeys =
                 Lists.partition(overlap, Math.ceilDiv(overlap.size(), settings.levelSizeRatio())).stream()
                         .skip(1)
-                        .map(part -> part.getFirst().firstKey())
+                        .map(part -> part.getFirst().getFirst().firstKey())
                         .toList();
-        int level = candidate.source().level();
+        int level = candidate.source().getFirst().level();
         return new MergePlan(
-                List.of(candidate.source()), level, splitKeys.size() + 1, splitKeys, findDeeperChunks(level));
+                candidate.source(),
+                level,
+                splitKeys.size() + countOutputs(candidate.source()),
+                splitKeys,
+                findDeeperChunks(level));
     }
 
     /** Returns the chunks of {@code target} within the smallest key range that covers {@code sources}. */
     private static List<TableChunkDescriptor> findOverlap(SortedRun target, List<TableChunkDescriptor> sources) {
-        return target.findOverlappingChunks(
+        return target.findOverlappingUnits(
                 Collections.min(Lists.transform(sources, TableChunkDescriptor::firstKey), Row.KEY_ORDER),
                 Collections.max(Lists.transform(sources, TableChunkDescriptor::lastKey), Row.KEY_ORDER));
     }
@@ -126,13 +131,17 @@ final class MergePolicy {
         return chunks.stream().mapToLong(TableChunkDescriptor::sizeBytes).sum();
     }
 
-    /** A chunk, and the chunks of the next level in its key range. */
-    private record Candidate(TableChunkDescriptor source, List<TableChunkDescriptor> overlap) {
+    /** A merge unit, and the chunks of the next level in its key range. */
+    private record Candidate(List<TableChunkDescriptor> source, List<TableChunkDescriptor> overlap) {
+        List<List<TableChunkDescriptor>> listOverlapUnits() {
+            return new SortedRun(overlap).listMergeUnits();
+        }
+
         /** The source's own age is not enough: merges from above can renew it indefinitely. */
         TableKey findOldestKey() {
-            return Stream.concat(Stream.of(source), overlap.stream())
+            return Stream.concat(source.stream(), overlap.stream())
                     .map(TableChunkDescriptor::key)
-                    .min(WRITE_ORDER)
+                    .min(SortedRun.WRITE_ORDER)
                     .orElseThrow();
         }
     }

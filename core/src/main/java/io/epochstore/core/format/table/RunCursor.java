@@ -40,9 +40,12 @@ final class RunCursor {
         if (chunks.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        CompletableFuture<BlockIndex> indexLoad = loader.loadIndex(chunks.getFirst());
         KeyBound start = KeyBound.before(key);
-        CompletableFuture<Window> blockLoad = loader.loadBlockAt(chunks.getFirst(), start, CacheMode.FILL);
+        CompletableFuture<TableChunkDescriptor> chunkSearch =
+                loader.findChunkIndex(chunks, start).thenApply(chunks::get);
+        CompletableFuture<BlockIndex> indexLoad = chunkSearch.thenCompose(loader::loadIndex);
+        CompletableFuture<Window> blockLoad =
+                chunkSearch.thenCompose(chunk -> loader.loadBlockAt(chunk, start, CacheMode.FILL));
         if (!blockLoad.isDone()) {
             onLoadStarted.accept(blockLoad);
         }

@@ -4,6 +4,7 @@ import com.google.common.collect.AbstractIterator;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.table.BlockLoader.CacheMode;
 import io.epochstore.core.format.table.BlockLoader.Window;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import java.util.Collections;
 import java.util.Iterator;
@@ -32,6 +33,7 @@ final class RunIterator extends AbstractIterator<Row> {
     private final KeyBound end;
     private final CacheMode cacheMode;
     private final int maxReadAheadBlocks;
+    private final CompletableFuture<Integer> firstChunkSearch;
     private int chunkIndex;
     private int nextReadAheadBlocks;
     private @Nullable CompletableFuture<Window> nextChunkLoad;
@@ -57,8 +59,11 @@ final class RunIterator extends AbstractIterator<Row> {
         this.cacheMode = cacheMode;
         maxReadAheadBlocks = Math.ceilDiv(TOTAL_READ_AHEAD_BLOCKS, Math.max(2, runCount));
         nextReadAheadBlocks = firstReadAheadBlocks;
-        chunkIndex = -1;
-        prefetchNextChunk();
+        firstChunkSearch = loader.findChunkIndex(chunks, start);
+        if (!chunks.isEmpty()) {
+            nextChunkLoad =
+                    firstChunkSearch.thenCompose(index -> loader.loadBlockAt(chunks.get(index), start, cacheMode));
+        }
     }
 
     @Override
@@ -98,7 +103,7 @@ final class RunIterator extends AbstractIterator<Row> {
         }
         Window first = scheduler.await(nextChunkLoad);
         nextChunkLoad = null;
-        chunkIndex++;
+        chunkIndex = window == null ? Futures.getCompleted(firstChunkSearch) : chunkIndex + 1;
         return first;
     }
 

@@ -3,6 +3,7 @@ package io.epochstore.core.format.table;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.runtime.BinarySearch;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,17 +11,26 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Chunks with disjoint key ranges, in key order: one level-0 chunk, or all chunks of a deeper level. */
+/**
+ * Chunks with disjoint key ranges, in key order: one level-0 chunk, or all chunks of a deeper level.
+ *
+ * <p>The chunks that share the {@link UserTextRange} are one merge unit. One merge has written all of them, so their write
+ * order is their key order. Every other chunk is a merge unit by itself.
+ */
 record SortedRun(List<TableChunkDescriptor> chunks) {
+    static final Comparator<TableKey> WRITE_ORDER =
+            Comparator.comparingLong(TableKey::epoch).thenComparingLong(TableKey::offset);
+
     SortedRun {
         chunks = chunks.stream()
-                .sorted(Comparator.comparing(TableChunkDescriptor::firstKey, Row.KEY_ORDER))
+                .sorted(Comparator.comparing(TableChunkDescriptor::firstKey, Row.KEY_ORDER)
+                        .thenComparing(TableChunkDescriptor::key, WRITE_ORDER))
                 .toList();
         for (int index = 1; index < chunks.size(); index++) {
             TableChunkDescriptor previous = chunks.get(index - 1);
             TableChunkDescriptor next = chunks.get(index);
             checkArgument(
-                    Row.KEY_ORDER.compare(previous.lastKey(), next.firstKey()) < 0,
+                    Row.KEY_ORDER.compare(previous.lastKey(), next.firstKey()) < 0 || isSameUnit(previous, next),
                     "chunks %s and %s overlap",
                     previous,
                     next);
@@ -56,5 +66,33 @@ record SortedRun(List<TableChunkDescriptor> chunks) {
     /** Returns the chunks whose key ranges intersect the inclusive range from {@code firstKey} to {@code lastKey}. */
     List<TableChunkDescriptor> findOverlappingChunks(byte[] firstKey, byte[] lastKey) {
         return findChunks(KeyBound.before(firstKey), key -> Row.KEY_ORDER.compare(key, lastKey) <= 0);
+    }
+
+    /** Partitions the chunks into merge units, in key order. */
+    List<List<TableChunkDescriptor>> listMergeUnits() {
+        List<List<TableChunkDescriptor>> units = new ArrayList<>();
+        int fromIndex = 0;
+        for (int toIndex = 1; toIndex <= chunks.size(); toIndex++) {
+            if (toIndex == chunks.size() || !isSameUnit(chunks.get(toIndex - 1), chunks.get(toIndex))) {
+                units.add(chunks.subList(fromIndex, toIndex));
+                fromIndex = toIndex;
+            }
+        }
+        return units;
+    }
+
+    /** Like {@link #findOverlappingChunks}, but returns all chunks of each merge unit in the range. */
+    List<TableChunkDescriptor> findOverlappingUnits(byte[] firstKey, byte[] lastKey) {
+        List<TableChunkDescriptor> overlap = findOverlappingChunks(firstKey, lastKey);
+        // The bounds of any chunk overlap those of all other chunks of its unit.
+        return overlap.isEmpty()
+                ? overlap
+                : findOverlappingChunks(
+                        overlap.getFirst().firstKey(), overlap.getLast().lastKey());
+    }
+
+    private static boolean isSameUnit(TableChunkDescriptor previous, TableChunkDescriptor next) {
+        return previous.key().epoch() == next.key().epoch()
+                && UserTextRange.isSplitInside(previous.lastKey(), next.firstKey());
     }
 }

@@ -62,7 +62,7 @@ final class TableChunkBuilder {
     }
 
     private boolean isFull(int targetSizeBytes) {
-        return blockOffset + block.getSizeBytes() >= targetSizeBytes && !UserTextRange.contains(lastKey);
+        return blockOffset + block.getSizeBytes() >= targetSizeBytes;
     }
 
     private void addRow(Row row) {

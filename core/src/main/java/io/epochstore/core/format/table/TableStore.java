@@ -15,11 +15,13 @@ import io.epochstore.core.format.table.TableChunkBuilder.EncodedChunk;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.runtime.Scheduler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -117,7 +119,7 @@ public final class TableStore {
         Iterator<Row> rows = Iterators.filter(
                 new MergingIterator(sources), row -> !row.isTombstone() || mayContain(deeperRuns, row.getKey()));
         if (!plan.splitKeys().isEmpty()) {
-            return writeParts(Iterators.peekingIterator(rows), plan, outputKeys.iterator());
+            return writeParts(Iterators.peekingIterator(rows), plan, new ArrayDeque<>(outputKeys));
         }
         // Equal shares avoid a small last output, which would take a journal entry for few rows.
         int targetSizeBytes = Math.toIntExact(Math.ceilDiv(MergePolicy.sumSizeBytes(plan.inputs()), outputKeys.size()));
@@ -173,12 +175,13 @@ public final class TableStore {
         return uploads.stream().map(scheduler::await).toList();
     }
 
-    /** Writes one chunk for each range between the split keys of {@code plan} that has a row. */
-    private List<TableChunkDescriptor> writeParts(PeekingIterator<Row> rows, MergePlan plan, Iterator<TableKey> keys) {
-        List<KeyBound> ends = new ArrayList<>(Lists.transform(plan.splitKeys(), KeyBound::before));
+    /** Writes separate chunks for each range between the split keys of {@code plan} that has a row. */
+    private List<TableChunkDescriptor> writeParts(PeekingIterator<Row> rows, MergePlan plan, Queue<TableKey> keys) {
+        Queue<KeyBound> ends = new ArrayDeque<>(Lists.transform(plan.splitKeys(), KeyBound::before));
         ends.add(_ -> true);
         List<TableChunkDescriptor> parts = new ArrayList<>();
-        for (KeyBound end : ends) {
+        while (!ends.isEmpty()) {
+            KeyBound end = ends.remove();
             Iterator<Row> partRows = new AbstractIterator<>() {
                 @Override
                 protected @Nullable Row computeNext() {
@@ -188,8 +191,11 @@ public final class TableStore {
                             : endOfData();
                 }
             };
-            if (partRows.hasNext()) {
-                parts.add(uploadChunk(encodeChunk(partRows, Integer.MAX_VALUE, keys.next(), plan.outputLevel())));
+            while (partRows.hasNext()) {
+                TableKey key = keys.remove();
+                // Each later range needs a key.
+                int targetSizeBytes = keys.size() > ends.size() ? settings.chunkSizeBytes() : Integer.MAX_VALUE;
+                parts.add(uploadChunk(encodeChunk(partRows, targetSizeBytes, key, plan.outputLevel())));
             }
         }
         return parts;

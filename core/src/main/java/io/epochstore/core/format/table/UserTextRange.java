@@ -1,11 +1,13 @@
 package io.epochstore.core.format.table;
 
+import java.util.Arrays;
+
 /**
  * The row keys that contain user text, and so must not appear in a chunk's descriptor: epoch records embed descriptors
  * and are never deleted.
  *
- * <p>A descriptor bound inside the range is widened to the range's end. A chunk is never split inside the range, so the
- * widened bounds of one level stay disjoint.
+ * <p>A descriptor bound inside the range is widened to the range's end. The bounds of consecutive chunks
+ * therefore overlap if they were split inside the range, and only their indexes show which of them holds a key.
  */
 public final class UserTextRange {
     /** The first byte of each key in the range. The remainder is UTF-8, which never contains the byte 0xFF. */
@@ -16,7 +18,12 @@ public final class UserTextRange {
 
     private UserTextRange() {}
 
-    static boolean contains(byte[] key) {
+    /** Returns whether consecutive chunks with these bounds were split inside the range. */
+    static boolean isSplitInside(byte[] upperBound, byte[] nextLowerBound) {
+        return Arrays.equals(upperBound, LAST_KEY) && Arrays.equals(nextLowerBound, FIRST_KEY);
+    }
+
+    private static boolean contains(byte[] key) {
         return Row.KEY_ORDER.compare(key, LAST_KEY) <= 0 && Row.KEY_ORDER.compare(key, FIRST_KEY) >= 0;
     }
 

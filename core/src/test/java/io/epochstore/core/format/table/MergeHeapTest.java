@@ -2,8 +2,11 @@ package io.epochstore.core.format.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.metadata.Table;
-import io.epochstore.knownbug.KnownBug;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A merge holds each output on the heap, and is charged for four of the configured size. */
@@ -23,11 +26,39 @@ class MergeHeapTest {
                 }
             }
 
-            assertThat(fixture.getChunks()).isNotEmpty();
-            KnownBug.expectFailure(
-                    "bug-many-names-exhaust-heap",
-                    () -> assertThat(fixture.getChunks())
-                            .allMatch(chunk -> chunk.sizeBytes() <= 4 * settings.chunkSizeBytes()));
+            assertThat(fixture.getChunks()).isNotEmpty().allSatisfy(chunk -> {
+                assertThat(chunk.sizeBytes()).isLessThan(2 * settings.chunkSizeBytes());
+                assertThat(chunk.firstKey()).containsExactly(UserTextRange.PREFIX);
+                assertThat(chunk.lastKey()).containsExactly(UserTextRange.PREFIX, 0xFF);
+            });
+        });
+    }
+
+    /** Formats 1 to 3 have all names of a level in one chunk. */
+    @Test
+    void mergeSplitsAnOversizedChunkOfNames() {
+        TableSettings settings = TableFixture.SMALL_SETTINGS;
+        TableFixture.runScenario(1, settings, fixture -> {
+            var batch = new WriteBatch();
+            List<byte[]> keys = IntStream.range(0, 1000)
+                    .mapToObj(index -> Table.SEGMENT_NAMES.encodeKey("truck-" + index))
+                    .toList();
+            keys.forEach(key -> batch.put(new Row(key, new byte[8])));
+            TableChunkDescriptor input = fixture.getTables().flush(batch, fixture.allocateKey());
+            fixture.getChunks()
+                    .add(new TableChunkDescriptor(
+                            input.key(),
+                            1,
+                            input.sizeBytes(),
+                            input.indexSizeBytes(),
+                            input.firstKey(),
+                            input.lastKey()));
+
+            assertThat(fixture.executeMerge(fixture.planMerge().orElseThrow()))
+                    .allMatch(chunk -> chunk.sizeBytes() < 2 * settings.chunkSizeBytes());
+
+            fixture.resetCache(0);
+            assertThat(fixture.openView().getAll(keys)).allMatch(Optional::isPresent);
         });
     }
 }

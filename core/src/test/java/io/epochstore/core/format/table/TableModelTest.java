@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Longs;
+import io.epochstore.core.format.metadata.Table;
 import io.epochstore.simulator.StoreFault;
 import java.util.HexFormat;
 import java.util.List;
@@ -13,7 +14,9 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -25,6 +28,19 @@ class TableModelTest {
 
     @Property(tries = 60, seed = "1")
     void readsMatchModel(@ForAll long seed) {
+        compareWithModel(seed, TableModelTest::generateKey);
+    }
+
+    @Property(tries = 60, seed = "1")
+    void readsMatchModelIfUserTextFillsSeveralChunks(@ForAll long seed) {
+        compareWithModel(
+                seed,
+                random -> random.nextBoolean()
+                        ? generateKey(random)
+                        : Table.SEGMENT_NAMES.encodeKey("truck-" + random.nextInt(1000)));
+    }
+
+    private static void compareWithModel(long seed, Function<RandomGenerator, byte[]> keyGenerator) {
         var random = new SplittableRandom(seed);
         NavigableMap<byte[], Row> model = new TreeMap<>(Row.KEY_ORDER);
         TableFixture.runScenario(seed, SMALL_SETTINGS, fixture -> {
@@ -34,8 +50,8 @@ class TableModelTest {
             for (int round = 0; round < 40; round++) {
                 // The plan predates the flush, as that of a background merge does.
                 Optional<MergePlan> concurrentMerge = fixture.planMerge();
-                WriteBatch batch = applyRandomBatch(random, model);
-                assertMatchesModel(fixture.openView().withBatch(batch), model, random);
+                WriteBatch batch = applyRandomBatch(random, model, keyGenerator);
+                assertMatchesModel(fixture.openView().withBatch(batch), model, random, keyGenerator);
                 fixture.flushBatch(batch);
                 concurrentMerge.ifPresent(fixture::executeMerge);
                 for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
@@ -44,13 +60,34 @@ class TableModelTest {
                 if (random.nextInt(4) == 0) {
                     fixture.resetCache(random.nextBoolean() ? 0 : random.nextInt(50_000));
                 }
-                assertMatchesModel(fixture.openView(), model, random);
+                assertMatchesModel(fixture.openView(), model, random, keyGenerator);
             }
             assertThat(fixture.getChunks()).anyMatch(chunk -> chunk.level() >= 3);
             assertThat(fixture.openView().scan(new byte[0], _ -> true).map(TableModelTest::formatRow))
                     .isEqualTo(model.values().stream()
                             .map(TableModelTest::formatRow)
                             .toList());
+        });
+    }
+
+    @Test
+    void mergeThatOverlapsOnlyTheFirstChunkOfUserTextKeepsTheKeyOrder() {
+        List<Row> rows = Stream.concat(
+                        Stream.of(new byte[] {0}),
+                        IntStream.range(100, 400).mapToObj(index -> Table.SEGMENT_NAMES.encodeKey("truck-" + index)))
+                .map(key -> new Row(key, new byte[8]))
+                .toList();
+        TableFixture.runScenario(1, new TableSettings(64, 600, 1, 100_000, 2), fixture -> {
+            fixture.getChunks().addAll(fixture.getTables().bulkLoad(rows.iterator(), fixture::allocateKey));
+            var batch = new WriteBatch();
+            batch.put(new Row(new byte[] {1}, new byte[500]));
+            fixture.flushBatch(batch);
+
+            fixture.executeMerge(fixture.planMerge().orElseThrow());
+
+            assertThat(fixture.openView().scan(new byte[] {2}, _ -> true).map(TableModelTest::formatRow))
+                    .isEqualTo(
+                            rows.stream().skip(1).map(TableModelTest::formatRow).toList());
         });
     }
 
@@ -101,10 +138,11 @@ class TableModelTest {
                         .hasMessage("key 01 is not above the previous key 02"));
     }
 
-    private static WriteBatch applyRandomBatch(RandomGenerator random, Map<byte[], Row> model) {
+    private static WriteBatch applyRandomBatch(
+            RandomGenerator random, Map<byte[], Row> model, Function<RandomGenerator, byte[]> keyGenerator) {
         var batch = new WriteBatch();
         for (int remaining = random.nextInt(1, 60); remaining > 0; remaining--) {
-            byte[] key = generateKey(random);
+            byte[] key = keyGenerator.apply(random);
             if (random.nextInt(3) == 0) {
                 batch.delete(key);
                 model.remove(key);
@@ -118,8 +156,12 @@ class TableModelTest {
         return batch;
     }
 
-    private static void assertMatchesModel(TableView view, NavigableMap<byte[], Row> model, RandomGenerator random) {
-        List<byte[]> keys = Stream.generate(() -> generateKey(random))
+    private static void assertMatchesModel(
+            TableView view,
+            NavigableMap<byte[], Row> model,
+            RandomGenerator random,
+            Function<RandomGenerator, byte[]> keyGenerator) {
+        List<byte[]> keys = Stream.generate(() -> keyGenerator.apply(random))
                 .limit(random.nextInt(10) == 0 ? 200 : 10)
                 .toList();
         assertThat(view.getAll(keys).stream().map(row -> row.map(TableModelTest::formatRow)))
