@@ -1,7 +1,9 @@
-# One slow GET fails a large read (open)
+# One slow GET failed a large read
 
 - **Found by** an independent model tester of third-party stores.
-- **Symptom.** A GET of 4 MiB arrives at 2 kB/s, and its read times out. A new read takes 3 s.
-- **Cause.** Requests above 2 MiB are not hedged, and a connection has no minimum rate.
-- **Tried.** No fix yet. A minimum rate must not fail the transfers of a saturated link.
-- **Test.** `PersistentStoreFaultTest.largeReadOutlastsOneSlowResponse`, an expected failure.
+- **Symptom.** A GET of 4 MiB arrived at 2 kB/s, and its read timed out. A new read took 3 s.
+- **Cause.** Requests above 2 MiB were not hedged, and a connection has no minimum rate.
+- **Fix.** Larger GETs are hedged too, from their own budget, so that one copy cannot exhaust that of the small requests.
+- **Rejected.** A minimum rate would fail the transfers of a saturated link. The hedge delay follows the median, so it grows there.
+- **Cost.** At most 5% more bytes for large reads, after an initial 8 MiB. As for small ones, slow GETs beyond that share get no copy.
+- **Test.** `PersistentStoreFaultTest.largeReadOutlastsOneSlowResponse`.

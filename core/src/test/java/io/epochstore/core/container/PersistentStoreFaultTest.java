@@ -59,8 +59,7 @@ class PersistentStoreFaultTest {
                     cluster.sleepMillis(30_000);
 
                     assertThat(delayed).isTrue();
-                    KnownBug.expectFailure(
-                            "bug-slow-get-fails-read", () -> assertThat(read).isCompleted());
+                    assertThat(read).isCompleted();
                     cluster.await(read);
                 });
     }
