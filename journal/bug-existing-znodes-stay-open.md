@@ -1,7 +1,9 @@
-# Existing znodes keep their open ACLs (open)
+# Existing znodes kept their open ACLs
 
 - **Found by** the model developers, by reasoning, and reproduced in a test.
-- **Symptom.** After credentials are added to a cluster that ran without them, any client of ZooKeeper can still read and change its znodes.
-- **Cause.** A node sets an ACL only when it creates a znode.
-- **Tried.** No fix yet. The manual has [the commands that change them](../docs/security.md#zookeeper).
-- **Test.** `CoordinatorTest.credentialsCloseTheZnodesOfAClusterThatRanWithoutThem`, an expected failure.
+- **Symptom.** After credentials were added to a cluster that ran without them, any client of ZooKeeper could still read and change its znodes.
+- **Cause.** A node set an ACL only when it created a znode.
+- **Fix.** A registered node with credentials gives the open znodes of its cluster that ACL. It waits until no ephemeral znode there is open, since it
+  would otherwise exclude the nodes that still run without credentials. An ACL that an operator has set stays.
+- **Cost.** One request at a start. A node without credentials can no longer join such a cluster.
+- **Tests.** `CoordinatorTest.credentialsCloseTheZnodesOfAClusterThatRanWithoutThem` and `znodesStayOpenUntilTheLastMemberWithoutCredentialsHasLeft`.

@@ -65,7 +65,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Revoked credentials work until a restart | No bug | Documented. Reloading and revocation lists are missing features |
 | TLS handshakes are not limited | No bug | Documented. A rate limit is a missing feature |
 | One principal can delay all others | Open | Not tried, except for [replays](bug-slow-replay-blocks-other-clients.md) |
-| Existing znodes keep their open ACLs | [Open](bug-existing-znodes-stay-open.md) | Reproduced in a test; no fix tried |
+| Existing znodes keep their open ACLs | [Fixed](bug-existing-znodes-stay-open.md) | |
 | **Leaks and other promises** | | |
 | Fenced owner's table chunk leaked in one simulation | Open | Not tried; its seed belongs to an earlier build |
 | Some orphans stay for days | No bug | The audit's rotation deletes them, as documented |

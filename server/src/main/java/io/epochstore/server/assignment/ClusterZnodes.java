@@ -34,6 +34,7 @@ final class ClusterZnodes {
 
     private final ZooKeeperSession session;
     private final RandomGenerator random;
+    private final String clusterPath;
     private final String assignmentPath;
     private final String changesPath;
     private final String membersPath;
@@ -45,6 +46,7 @@ final class ClusterZnodes {
 
     private AssignmentChanges changes = AssignmentChanges.getDefaultInstance();
     private boolean registrationEnabled;
+    private boolean aclsRestricted;
 
     ClusterZnodes(
             ZooKeeperSession session,
@@ -55,10 +57,11 @@ final class ClusterZnodes {
             Runnable onHeartbeatRequest) {
         this.session = session;
         this.random = random;
-        this.assignmentPath = ZKPaths.makePath("epochstore", clusterId, "assignment");
-        this.changesPath = ZKPaths.makePath("epochstore", clusterId, "changes");
-        this.membersPath = ZKPaths.makePath("epochstore", clusterId, "members");
-        this.heartbeatsPath = ZKPaths.makePath("epochstore", clusterId, "heartbeats");
+        this.clusterPath = ZKPaths.makePath("epochstore", clusterId);
+        this.assignmentPath = ZKPaths.makePath(clusterPath, "assignment");
+        this.changesPath = ZKPaths.makePath(clusterPath, "changes");
+        this.membersPath = ZKPaths.makePath(clusterPath, "members");
+        this.heartbeatsPath = ZKPaths.makePath(clusterPath, "heartbeats");
         this.self = self;
         this.changesWatch = new Watch(onChange);
         this.registrationsWatch = new Watch(onChange);
@@ -88,6 +91,7 @@ final class ClusterZnodes {
         if (registrationEnabled && ownRegistrationWatch.pollFired() && !session.exists(ownPath, ownRegistrationWatch)) {
             createIfAbsent(ownPath, CreateMode.EPHEMERAL, self);
         }
+        restrictOpenAcls();
         Map<Long, Member> registrations = Map.of();
         if (includeRegistrations && (registrationEnabled || session.exists(membersPath, null))) {
             registrations = registrationsWatch.pollFired() || !view.hasRegistrations()
@@ -146,6 +150,11 @@ final class ClusterZnodes {
     /** Returns when the server has answered one request. */
     void pingServer() throws Exception {
         session.exists(assignmentPath, null);
+        restrictOpenAcls();
+    }
+
+    private void restrictOpenAcls() throws Exception {
+        aclsRestricted = aclsRestricted || (registrationEnabled && session.tryRestrictOpenAcls(clusterPath));
     }
 
     /**

@@ -3,15 +3,20 @@ package io.epochstore.server.assignment;
 import com.google.protobuf.ByteString;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.curator.retry.RetryNTimes;
+import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,20 +30,28 @@ public final class CuratorSession implements ZooKeeperSession {
     private static final int CONNECTION_TIMEOUT_MILLIS = 1_000;
 
     private final CuratorFramework curator;
+    private final boolean authenticated;
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("coordinator").daemon().factory());
 
     public CuratorSession(String connectString, ZooKeeperSecurity security) {
-        this(security.createCuratorBuilder(connectString)
-                // The addresses in the ensemble's own configuration may be unreachable from this node.
-                .ensembleTracker(false)
-                .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)
-                .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)
-                .retryPolicy(new RetryNTimes(0, 0))
-                .build());
+        this(
+                security.createCuratorBuilder(connectString)
+                        // The addresses in the ensemble's own configuration may be unreachable from this node.
+                        .ensembleTracker(false)
+                        .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)
+                        .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)
+                        .retryPolicy(new RetryNTimes(0, 0))
+                        .build(),
+                security.isAuthenticated());
     }
 
     CuratorSession(CuratorFramework curator) {
+        this(curator, /* authenticated= */ false);
+    }
+
+    private CuratorSession(CuratorFramework curator, boolean authenticated) {
+        this.authenticated = authenticated;
         this.curator = curator;
         curator.getConnectionStateListenable().addListener((_, state) -> LOG.info("ZooKeeper connection is {}", state));
     }
@@ -98,6 +111,38 @@ public final class CuratorSession implements ZooKeeperSession {
                     .forPath(update.path(), update.data().toByteArray()));
         }
         curator.transaction().forOperations(operations);
+    }
+
+    @Override
+    public boolean tryRestrictOpenAcls(String path) throws Exception {
+        if (!authenticated) {
+            return true;
+        }
+        Map<String, Stat> openZnodes = new LinkedHashMap<>();
+        collectOpenZnodes(path, openZnodes);
+        if (openZnodes.values().stream().anyMatch(stat -> stat.getEphemeralOwner() != 0)) {
+            return false;
+        }
+        for (String openPath : openZnodes.keySet()) {
+            curator.setACL().withACL(ZooDefs.Ids.CREATOR_ALL_ACL).forPath(openPath);
+            LOG.info("Restricted the znode {} to the identities of this node", openPath);
+        }
+        return true;
+    }
+
+    /** Adds children before their parent, so that the root stays open, and the next call continues, after an interruption. */
+    private void collectOpenZnodes(String path, Map<String, Stat> openZnodes) throws Exception {
+        try {
+            var stat = new Stat();
+            if (curator.getACL().storingStatIn(stat).forPath(path).equals(ZooDefs.Ids.OPEN_ACL_UNSAFE)) {
+                for (String child : curator.getChildren().forPath(path)) {
+                    collectOpenZnodes(ZKPaths.makePath(path, child), openZnodes);
+                }
+                openZnodes.put(path, stat);
+            }
+        } catch (KeeperException.NoNodeException _) {
+            // The cluster is new, or the session of an ephemeral znode has ended.
+        }
     }
 
     @Override

@@ -45,6 +45,12 @@ public interface ZooKeeperSession extends AutoCloseable {
     /** Applies all of {@code updates} or none. */
     void setData(List<Update> updates) throws Exception;
 
+    /**
+     * Gives the znodes at and below {@code path} that anyone may access the ACL of new ones. Changes nothing and returns
+     * false if that would exclude a session without credentials that still has an ephemeral znode there.
+     */
+    boolean tryRestrictOpenAcls(String path) throws Exception;
+
     /** Makes later reads reflect every earlier write. */
     void sync(String path) throws Exception;
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.epochstore.core.format.layout.RetentionPause;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.EpochPosition;
@@ -215,17 +214,40 @@ class CoordinatorTest {
         startCoordinator(1, RetentionPause.INITIAL, new ZooKeeperSecurity(null, "nodes:password"))
                 .close();
 
-        try (var anonymous = new CuratorSession(zooKeeper.getAddress().toString(), ZooKeeperSecurity.NONE)) {
-            var connected = new CountDownLatch(1);
-            anonymous.addConnectionListener(connected::countDown);
-            anonymous.start();
-            connected.await();
-            boolean isReadable = isReadable(anonymous, "/epochstore/cluster/assignment");
-
-            KnownBug.expectFailure(
-                    "bug-existing-znodes-stay-open",
-                    () -> assertThat(isReadable).isFalse());
+        try (var anonymous = connectSession(ZooKeeperSecurity.NONE)) {
+            for (String suffix : List.of("", "/assignment", "/changes", "/members")) {
+                assertThat(isReadable(anonymous, "/epochstore/cluster" + suffix))
+                        .as(suffix)
+                        .isFalse();
+            }
         }
+    }
+
+    @Test
+    void znodesStayOpenUntilTheLastMemberWithoutCredentialsHasLeft() throws Exception {
+        try (var anonymous = connectSession(ZooKeeperSecurity.NONE);
+                var authenticated = connectSession(new ZooKeeperSecurity(null, "nodes:password"))) {
+            try (var _ = startCoordinator(1, RetentionPause.INITIAL)) {
+                assertThat(authenticated.tryRestrictOpenAcls("/epochstore/cluster"))
+                        .isFalse();
+                assertThat(isReadable(anonymous, "/epochstore/cluster/assignment"))
+                        .isTrue();
+            }
+
+            assertThat(authenticated.tryRestrictOpenAcls("/epochstore/cluster")).isTrue();
+            assertThat(isReadable(anonymous, "/epochstore/cluster/assignment")).isFalse();
+            assertThat(isReadable(authenticated, "/epochstore/cluster/assignment"))
+                    .isTrue();
+        }
+    }
+
+    private CuratorSession connectSession(ZooKeeperSecurity security) throws InterruptedException {
+        var session = new CuratorSession(zooKeeper.getAddress().toString(), security);
+        var connected = new CountDownLatch(1);
+        session.addConnectionListener(connected::countDown);
+        session.start();
+        connected.await();
+        return session;
     }
 
     private static boolean isReadable(CuratorSession session, String path) throws Exception {

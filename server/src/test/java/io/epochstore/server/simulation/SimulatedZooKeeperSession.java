@@ -112,6 +112,12 @@ final class SimulatedZooKeeperSession implements ZooKeeperSession {
         });
     }
 
+    /** The simulated ensemble has no ACLs. */
+    @Override
+    public boolean tryRestrictOpenAcls(String path) {
+        return true;
+    }
+
     @Override
     public void sync(String path) throws KeeperException {
         call(_ -> true);
