@@ -148,7 +148,7 @@ final class NodeCommand implements Callable<Integer> {
             BucketSafetyMonitor safety = buckets.createMonitor(stores, cluster, environment);
             safety.verifyAddedSettings();
             pretouched.join();
-            Node node = Node.start(config, cluster, stores.getBuckets(), stores::openBucket, eventLoops, allocator);
+            Node node = Node.start(config, cluster, stores.getBuckets(), safety, eventLoops, allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
             CompletableFuture<Void> monitoring = environment.scheduler().forkAction("bucket-safety", () -> {

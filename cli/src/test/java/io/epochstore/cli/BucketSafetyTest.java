@@ -23,10 +23,13 @@ import io.epochstore.emulator.EmulatorOptions;
 import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -131,7 +134,26 @@ class BucketSafetyTest {
                 uri -> {
                     recordBucket(uri, /* unsafeAccepted= */ false);
                     assertThatThrownBy(createMonitor(stores)::checkAllBuckets).hasMessageContaining(expectedFinding);
+
+                    BucketSafetyMonitor monitor = createMonitor(stores);
+                    assertThatThrownBy(() -> createObject(monitor))
+                            .isInstanceOf(ObjectStoreException.class)
+                            .hasMessageContaining(expectedFinding);
+                    assertThatThrownBy(monitor::monitorBuckets).hasMessageContaining(expectedFinding);
                 });
+    }
+
+    @Test
+    void bucketThatRefusesTheWriteCheckIsReadableAndIsCheckedAgain() {
+        runCommand(0, "bucket", "add", formatUri("added"), "--store", formatUri("format"));
+        emulator.getControl().addFault(FaultRule.of(new FaultAction.Fail(403)).withKeyPattern("added/probe/.*"));
+        BucketSafetyMonitor monitor = createMonitor(stores);
+
+        assertThatThrownBy(() -> createObject(monitor)).isInstanceOf(ObjectStoreException.class);
+        assertThat(openAddedBucket(monitor).exists("key")).isFalse();
+
+        emulator.getControl().clearFaults();
+        assertThat(createObject(monitor)).isEqualTo(CreateResult.CREATED);
     }
 
     @Test
@@ -199,6 +221,17 @@ class BucketSafetyTest {
         buckets.add(new AddedBucket(id, Role.CHUNK, State.ACTIVE, uri, new Origin("", List.of()), id, unsafeAccepted));
         assertThat(openRecords().tryCreate(new BucketRecord(base.number() + 1, 1, buckets)))
                 .isTrue();
+    }
+
+    private ObjectStore openAddedBucket(BucketSafetyMonitor monitor) {
+        return monitor.openCheckedBucket(
+                openRecords().readLatest().addedBuckets().getFirst());
+    }
+
+    private CreateResult createObject(BucketSafetyMonitor monitor) {
+        Scheduler scheduler = environment.scheduler();
+        return scheduler.await(
+                openAddedBucket(monitor).createAsync("key", Unpooled.wrappedBuffer(new byte[1]), scheduler));
     }
 
     private BucketRecords openRecords() {

@@ -10,9 +10,11 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.EnsembleRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.InMemoryObjectStore;
+import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
@@ -40,6 +42,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts nodes on copies of a cluster's bucket, and with a second ZooKeeper. */
 class StoreIdentityTest {
@@ -282,17 +286,48 @@ class StoreIdentityTest {
     void restoredLogBucketWaitsForAcceptanceAfterCrash() {
         cluster.addLogBucket();
         cluster.getNode("node-0").close();
-        var restored = new InMemoryObjectStore(() -> 1);
-        cluster.getLogBucket()
-                .getObjects()
-                .forEach((key, content) -> restored.create(key, Unpooled.wrappedBuffer(content)));
-        cluster.getLogBucket().loadSnapshot(restored);
+        restoreInPlace(cluster.getLogBucket(), 1);
         cluster.startNode("node-0");
         awaitConflict("node-0", "did not stop gracefully");
 
         callNode("node-0", client -> client.getAdmin().acceptRestore());
 
         assertThat(readText("node-0")).isEqualTo("A");
+    }
+
+    @Test
+    void restoredBucketThatIsUnreachableAtTheStartWaitsForAcceptance() {
+        RestorableBucket bucket = restartWithUnreachableRestoredBucket();
+
+        bucket.reachable = true;
+        awaitConflict("node-0", "bucket 1 was restored");
+        assertThat(bucket.hasHealthProbe()).isFalse();
+
+        callNode("node-0", client -> client.getAdmin().acceptRestore());
+        waitUntil("the node uses the bucket", bucket::hasHealthProbe);
+        assertThat(readText("node-0")).isEqualTo("A");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptanceCoversOneRestoreOfAnUnreachableBucket(boolean returnsBeforeCrash) {
+        RestorableBucket bucket = restartWithUnreachableRestoredBucket();
+        callNode("node-0", client -> client.getAdmin().acceptRestore());
+        if (returnsBeforeCrash) {
+            bucket.reachable = true;
+            waitUntil("the node uses the bucket", bucket::hasHealthProbe);
+        }
+        cluster.getNode("node-0").close();
+        bucket.reachable = true;
+
+        cluster.startNode("node-0");
+        assertThat(cluster.getNode("node-0").awaitAdmission(TIMEOUT)).isTrue();
+        waitUntil("the node uses the bucket", bucket::hasHealthProbe);
+
+        cluster.getNode("node-0").close();
+        restoreInPlace(bucket.objects, 2);
+        cluster.startNode("node-0");
+        awaitConflict("node-0", "did not stop gracefully");
     }
 
     @Test
@@ -398,6 +433,23 @@ class StoreIdentityTest {
         }
     }
 
+    private RestorableBucket restartWithUnreachableRestoredBucket() {
+        cluster.getNode("node-0").close();
+        var bucket = new RestorableBucket(new InMemoryObjectStore());
+        cluster.addChunkBucket(bucket);
+        restoreInPlace(bucket.objects, 1);
+        bucket.reachable = false;
+        cluster.startNode("node-0");
+        assertThat(cluster.getNode("node-0").awaitAdmission(TIMEOUT)).isTrue();
+        return bucket;
+    }
+
+    private static void restoreInPlace(InMemoryObjectStore bucket, long creationTimeMillis) {
+        var restored = new InMemoryObjectStore(() -> creationTimeMillis);
+        bucket.getObjects().forEach((key, content) -> restored.create(key, Unpooled.wrappedBuffer(content)));
+        bucket.loadSnapshot(restored);
+    }
+
     private InMemoryObjectStore copyBucket() {
         var copy = new InMemoryObjectStore(System::currentTimeMillis);
         cluster.getStore().getObjects().forEach((key, content) -> copy.create(key, Unpooled.wrappedBuffer(content)));
@@ -455,6 +507,29 @@ class StoreIdentityTest {
         try (EpochstoreClient client =
                 EpochstoreClient.connect(cluster.getNode(nodeId).getAddress())) {
             return call.apply(client).join();
+        }
+    }
+
+    /** Fails only reads while it is unreachable, since a node reads a bucket's identity before any other request. */
+    private static final class RestorableBucket extends ForwardingObjectStore {
+        final InMemoryObjectStore objects;
+        volatile boolean reachable = true;
+
+        RestorableBucket(InMemoryObjectStore objects) {
+            super(objects);
+            this.objects = objects;
+        }
+
+        boolean hasHealthProbe() {
+            return objects.exists(ProbeObjects.HEALTH_KEY);
+        }
+
+        @Override
+        public Optional<ObjectContent> read(String key, ByteRange range) {
+            if (!reachable) {
+                throw new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, "injected failure of " + key);
+            }
+            return super.read(key, range);
         }
     }
 }

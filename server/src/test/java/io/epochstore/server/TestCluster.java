@@ -1,5 +1,6 @@
 package io.epochstore.server;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -53,6 +54,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Nodes, ZooKeeper and a client in this JVM, on loopback sockets and an in-memory store. */
 final class TestCluster implements AutoCloseable {
@@ -72,6 +74,7 @@ final class TestCluster implements AutoCloseable {
     private final EpochstoreClient client;
     private final TestEnsemble zooKeeper;
     private final ByteBufAllocator allocator;
+    private volatile @Nullable ObjectStore chunkBucket;
     private volatile boolean originalEndpointClosed;
     private final ContainerConfig containerConfig;
     private volatile Consumer<String> createInterceptor = _ -> {};
@@ -189,6 +192,13 @@ final class TestCluster implements AutoCloseable {
                 .changeBuckets(BucketRecord.Role.LOG, List.of("log"), List.of());
     }
 
+    /** Adds {@code bucket} for chunks, journals and logs. */
+    void addChunkBucket(ObjectStore bucket) {
+        chunkBucket = bucket;
+        new BucketEditor(clusterRecord, List.of(getStore()), this::openBucket, SystemEnvironment.create())
+                .changeBuckets(BucketRecord.Role.CHUNK, List.of("chunk"), List.of());
+    }
+
     /** Makes the URI of {@link #getStore} unreachable for the nodes that use another endpoint. */
     void closeOriginalEndpoint() {
         originalEndpointClosed = true;
@@ -197,6 +207,9 @@ final class TestCluster implements AutoCloseable {
     private ObjectStore openBucket(String uri) {
         if (uri.equals("log")) {
             return logBucket;
+        }
+        if (uri.equals("chunk")) {
+            return requireNonNull(chunkBucket);
         }
         if (originalEndpointClosed || !uri.equals(store.getUri())) {
             throw new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, "cannot connect to " + uri);

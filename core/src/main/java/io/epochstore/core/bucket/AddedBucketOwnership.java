@@ -14,6 +14,7 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,8 +84,8 @@ final class AddedBucketOwnership {
     }
 
     /**
-     * Makes the bucket of {@code entry} record this store as its owner, if it has its identity and no owner record.
-     * Returns whether it has a record now.
+     * Makes the bucket of {@code entry} record this store as its owner, if it has its identity and no owner record, and is
+     * not restored. Returns whether it has a record now.
      *
      * @throws BucketOwnershipException if it records another owner
      */
@@ -96,48 +97,66 @@ final class AddedBucketOwnership {
             return true;
         }
         Optional<UUID> storeId = findStoreId(entry);
-        return storeId.isPresent()
-                && new BucketRecords(bucket, cluster).readIdentity(bucket).equals(Optional.of(entry.id()))
+        return !isRestored(entry, bucket)
+                && storeId.isPresent()
+                && hasIdentity(entry, bucket)
                 && owner.tryRecord(storeId.get(), Lineage.ORIGINAL, List.of());
     }
 
     /**
-     * Returns the buckets of this store whose objects were all created again since their owner record. A bucket that is
-     * down is omitted, unless it is the only log bucket, without which nothing serves anyway.
+     * Applies {@link #isRestored} to each added bucket. Throws if the only log bucket is unreachable, without which nothing
+     * serves anyway.
      */
-    List<Integer> listRestored(BucketRecord buckets) {
+    RestoreFindings findRestores(BucketRecord buckets) {
         Scheduler scheduler = firstBucket.environment().scheduler();
         Map<Integer, CompletableFuture<Boolean>> answers = new TreeMap<>();
         for (int index : buckets.listInUse()) {
             buckets.findAddedBucket(index)
-                    .ifPresent(entry -> answers.put(index, scheduler.fork("read-origin", () -> isRestored(entry))));
+                    .ifPresent(entry -> answers.put(
+                            index, scheduler.fork("read-origin", () -> isRestored(entry, openBucket(entry)))));
         }
         scheduler.awaitCompletion(
                 CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new)), ANSWER_TIMEOUT);
-        return answers.entrySet().stream()
-                .filter(answer -> answer.getValue().state() == Future.State.SUCCESS
-                        || buckets.listActive(Role.LOG).equals(List.of(answer.getKey())))
-                .filter(answer -> scheduler.await(answer.getValue()))
-                .map(Map.Entry::getKey)
-                .toList();
+        List<Integer> restored = new ArrayList<>();
+        List<Integer> unreachable = new ArrayList<>();
+        answers.forEach((index, answer) -> {
+            if (answer.state() != Future.State.SUCCESS
+                    && !buckets.listActive(Role.LOG).equals(List.of(index))) {
+                unreachable.add(index);
+            } else if (scheduler.await(answer)) {
+                restored.add(index);
+            }
+        });
+        return new RestoreFindings(restored, unreachable);
     }
 
-    /** Records the new creation times of a bucket that {@link #listRestored} has returned. */
+    /** Records the new creation times of the bucket of {@code entry}, if it {@linkplain #isRestored is restored}. */
     void recordRestore(AddedBucket entry) {
-        while (true) {
-            BucketOwner owner = readOwner(openBucket(entry));
+        ObjectStore bucket = openBucket(entry);
+        while (isRestored(entry, bucket)) {
+            BucketOwner owner = readOwner(bucket);
             verifyOwner(entry, owner);
-            OwnerRecord recorded = owner.latest().orElse(null);
-            if (recorded == null || owner.tryRecord(recorded.storeId(), recorded.lineage(), recorded.uris())) {
+            List<String> uris = owner.latest().map(OwnerRecord::uris).orElse(List.of());
+            if (owner.tryRecord(findStoreId(entry).orElseThrow(), Lineage.ORIGINAL, uris)) {
                 return;
             }
         }
     }
 
-    private boolean isRestored(AddedBucket entry) {
-        BucketOwner owner = readOwner(openBucket(entry));
-        return findStoreId(entry).filter(owner::belongsTo).isPresent()
-                && !owner.check().hasOrigin(owner.latest().orElseThrow().origin());
+    /**
+     * Returns whether {@code bucket} belongs to this store, and its objects were all created again since its owner record. A
+     * restore in progress may not yet have copied that record, which exists if {@code entry} has a store id.
+     */
+    boolean isRestored(AddedBucket entry, ObjectStore bucket) {
+        BucketOwner owner = readOwner(bucket);
+        return owner.latest()
+                .map(recorded -> findStoreId(entry).filter(owner::belongsTo).isPresent()
+                        && !owner.check().hasOrigin(recorded.origin()))
+                .orElseGet(() -> entry.storeId() != null && owner.latestNumber() == 0 && hasIdentity(entry, bucket));
+    }
+
+    private boolean hasIdentity(AddedBucket entry, ObjectStore bucket) {
+        return new BucketRecords(bucket, cluster).readIdentity(bucket).equals(Optional.of(entry.id()));
     }
 
     private ObjectStore openBucket(AddedBucket entry) {

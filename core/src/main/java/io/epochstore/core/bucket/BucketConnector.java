@@ -1,5 +1,6 @@
 package io.epochstore.core.bucket;
 
+import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.StoreSession;
@@ -15,6 +16,11 @@ public interface BucketConnector {
 
     /** Returns the bucket at {@code uri}, which makes a single attempt for each call. Calls with one URI share connections. */
     ObjectStore openBucket(String uri);
+
+    /** Like {@link #openBucket}, for data. A node's connector sends no create before the bucket has passed its safety checks. */
+    default ObjectStore openCheckedBucket(AddedBucket entry) {
+        return openBucket(entry.uri());
+    }
 
     /** Like {@link #openBucket}, with bounded retries. */
     default ObjectStore openRetryingBucket(String uri, Environment environment) {

@@ -58,6 +58,7 @@ public final class MonitoredBuckets implements BucketDirectory {
     private final AddedBucketOwnership ownership;
 
     private volatile BucketRecord record;
+    private volatile RestorePolicy restorePolicy = RestorePolicy.UNCHECKED;
 
     /** The retiring buckets of {@link #record} that belong to the original of this store. */
     private volatile List<Integer> unrelocatedBuckets = List.of();
@@ -134,14 +135,19 @@ public final class MonitoredBuckets implements BucketDirectory {
                         .orElse(true);
     }
 
-    /** Returns the added buckets that were restored object by object, among those that answer. Blocks. */
-    public List<Integer> listRestoredBuckets() {
-        return ownership.listRestored(record);
+    /** Compares each added bucket with its owner record. Blocks. */
+    public RestoreFindings findRestores() {
+        return ownership.findRestores(record);
     }
 
-    /** Makes the restored buckets {@code indexes} count as current. Blocks. */
-    public void acceptRestoredBuckets(List<Integer> indexes) {
-        indexes.forEach(index -> record.findAddedBucket(index).ifPresent(ownership::recordRestore));
+    /** Makes bucket {@code index} count as current, if it was restored. Blocks. */
+    public void acceptRestoredBucket(int index) {
+        record.findAddedBucket(index).ifPresent(ownership::recordRestore);
+    }
+
+    /** Applies {@code policy} to each added bucket before its next request. */
+    public void setRestorePolicy(RestorePolicy policy) {
+        restorePolicy = policy;
     }
 
     /** Returns the store that consists of all buckets. It makes a single attempt for each call. */
@@ -335,7 +341,10 @@ public final class MonitoredBuckets implements BucketDirectory {
     }
 
     private Entry addEntry(int index) {
-        var verifier = new VerifyingBucket(() -> getListedBuckets().contains(index), () -> openAddedBucket(index));
+        var verifier = new VerifyingBucket(
+                () -> getListedBuckets().contains(index),
+                () -> restorePolicy.getVersion(),
+                () -> openAddedBucket(index));
         var entry = new Entry(new MonitoredBucket(verifier, environment), verifier);
         return Objects.requireNonNullElse(entries.compareAndExchange(index, null, entry), entry);
     }
@@ -384,12 +393,13 @@ public final class MonitoredBuckets implements BucketDirectory {
             if (unrelocatedBuckets.contains(index)) {
                 throw new IncompatibleStoreException(AddedBucketOwnership.describeUnrelocated(record, index));
             }
-            ObjectStore bucket = connector.openBucket(expected.uri());
+            ObjectStore bucket = connector.openCheckedBucket(expected);
             if (!new BucketRecords(store, cluster).readIdentity(bucket).equals(Optional.of(expected.id()))) {
                 throw new IncompatibleStoreException(
                         expected.uri() + " lacks the identity that it got when it was added");
             }
             ownership.verifyOwner(expected, bucket);
+            restorePolicy.verifyBucket(index, () -> ownership.isRestored(expected, bucket));
             return bucket;
         } catch (IncompatibleStoreException | CorruptObjectException | IllegalArgumentException failure) {
             throw new ObjectStoreException(

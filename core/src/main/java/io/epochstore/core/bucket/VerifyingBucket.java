@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,27 +25,36 @@ import org.jspecify.annotations.Nullable;
  */
 final class VerifyingBucket implements ObjectStore {
     private final BooleanSupplier isListed;
+    private final LongSupplier policyVersion;
     private final Supplier<ObjectStore> openAndVerify;
 
-    private volatile @Nullable ObjectStore verified;
+    private volatile @Nullable Verification verification;
     private volatile boolean retired;
 
     /** Outlasts the verification, since the response that commits a log chunk must also date it. */
     private volatile Supplier<OptionalLong> clock = OptionalLong::empty;
 
-    /** {@code openAndVerify} blocks, and throws {@link ObjectStoreException} unless the bucket has the recorded identity. */
-    VerifyingBucket(BooleanSupplier isListed, Supplier<ObjectStore> openAndVerify) {
+    private record Verification(ObjectStore bucket, long policyVersion) {}
+
+    /**
+     * Creates an unverified bucket.
+     *
+     * @param policyVersion a change of its value expires the verification
+     * @param openAndVerify blocks, and throws {@link ObjectStoreException} unless the bucket may be used
+     */
+    VerifyingBucket(BooleanSupplier isListed, LongSupplier policyVersion, Supplier<ObjectStore> openAndVerify) {
         this.isListed = isListed;
+        this.policyVersion = policyVersion;
         this.openAndVerify = openAndVerify;
     }
 
     boolean isVerified() {
-        return verified != null;
+        return getVerifiedBucket() != null;
     }
 
     /** Makes the next request verify the bucket again. */
     void expireVerification() {
-        verified = null;
+        verification = null;
     }
 
     /**
@@ -62,7 +72,7 @@ final class VerifyingBucket implements ObjectStore {
 
     @Override
     public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
-        ObjectStore bucket = verified;
+        ObjectStore bucket = getVerifiedBucket();
         return bucket == null || retired
                 ? ObjectStore.super.createAsync(key, content, scheduler)
                 : bucket.createAsync(key, content, scheduler);
@@ -84,7 +94,7 @@ final class VerifyingBucket implements ObjectStore {
 
     @Override
     public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
-        ObjectStore bucket = verified;
+        ObjectStore bucket = getVerifiedBucket();
         return bucket == null || retired
                 ? ObjectStore.super.readAsync(key, range, scheduler)
                 : bucket.readAsync(key, range, scheduler);
@@ -108,17 +118,22 @@ final class VerifyingBucket implements ObjectStore {
 
     @Override
     public boolean locksKeyDuringUpload() {
-        ObjectStore bucket = verified;
+        ObjectStore bucket = getVerifiedBucket();
         return bucket != null && bucket.locksKeyDuringUpload();
     }
 
-    private ObjectStore requireBucket() {
+    private @Nullable ObjectStore getVerifiedBucket() {
+        Verification latest = verification;
+        return latest != null && latest.policyVersion() == policyVersion.getAsLong() ? latest.bucket() : null;
+    }
 
-        ObjectStore bucket = verified;
+    private ObjectStore requireBucket() {
+        ObjectStore bucket = getVerifiedBucket();
         if (bucket == null) {
+            long version = policyVersion.getAsLong();
             bucket = openAndVerify.get();
             clock = bucket::estimateTimeMillis;
-            verified = bucket;
+            verification = new Verification(bucket, version);
         }
         return bucket;
     }

@@ -329,23 +329,23 @@ class BucketOwnershipTest {
         });
     }
 
-    @Test
-    void servingNodeAcceptsARestoredBucketThatWasDownAtItsStart() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bucketCountsAsRestoredUntilItIsAccepted(boolean hasOwnerRecords) {
         runScenario(1, fixture -> {
             addChunkBucket(fixture, false);
             fixture.copyBucket("extra", "backup");
+            fixture.getObjects("backup").keySet().removeIf(key -> !hasOwnerRecords && isOwnerKey(key));
             fixture.getObjects("extra").clear();
             fixture.scheduler.sleep(Duration.ofMinutes(1));
             fixture.copyBucket("backup", "extra");
             MonitoredBuckets node = fixture.startWriter(ORIGINAL);
-            assertThat(node.listRestoredBuckets()).containsExactly(1);
 
-            assertThat(node.tryProtectBucket(1)).isTrue();
+            assertThat(node.tryProtectBucket(1)).isEqualTo(hasOwnerRecords);
+            assertThat(node.findRestores().restored()).containsExactly(1);
 
-            List<Integer> restored = node.listRestoredBuckets();
-            KnownBug.expectFailure(
-                    "bug-accepted-restore-refused-later",
-                    () -> assertThat(restored).isEmpty());
+            node.acceptRestoredBucket(1);
+            assertThat(node.findRestores()).isEqualTo(new RestoreFindings(List.of(), List.of()));
         });
     }
 

@@ -10,6 +10,7 @@ import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.StoreIdentity;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -86,14 +87,19 @@ public final class ClusterOperations {
     }
 
     /**
-     * Discards all evidence of what the store must contain, and waits for a limited time until the containers have
-     * reopened. A damaged container never does.
+     * Discards all evidence of what the store must contain.
+     *
+     * @param unreachableBuckets the indexes of the added buckets that are accepted with the content that they have when they
+     *     next answer
      */
-    public void acceptRestore(StoreIdentity storeAttributes, long expectedVersion) {
+    public void acceptRestore(StoreIdentity storeAttributes, List<Integer> unreachableBuckets, long expectedVersion) {
         coordinator.updateAssignment(coordinator::getView, assignment -> {
             long version = assignment.getRestoreCount() + 1;
             checkVersion("the restore count", OptionalLong.of(expectedVersion), version);
-            assignment.setRestoreCount(version);
+            assignment
+                    .setRestoreCount(version)
+                    .clearAcceptedUnreachableBuckets()
+                    .addAllAcceptedUnreachableBuckets(unreachableBuckets);
             if (assignment.hasStoreIdentity()) {
                 assignment
                         .getStoreIdentityBuilder()
@@ -106,6 +112,16 @@ public final class ClusterOperations {
                     .getContainersBuilderList()
                     .forEach(entry ->
                             entry.clearEpoch().clearServing().clearTarget().clearHint());
+        });
+    }
+
+    /** Records that the acceptance that led to {@code restoreCount} covers no further restore of bucket {@code index}. */
+    public void completeAcceptance(int index, long restoreCount) {
+        coordinator.updateAssignment(coordinator::getView, assignment -> {
+            List<Integer> remaining = assignment.getAcceptedUnreachableBucketsList().stream()
+                    .filter(other -> other != index || assignment.getRestoreCount() != restoreCount)
+                    .toList();
+            assignment.clearAcceptedUnreachableBuckets().addAllAcceptedUnreachableBuckets(remaining);
         });
     }
 

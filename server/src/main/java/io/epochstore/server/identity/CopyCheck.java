@@ -63,7 +63,9 @@ final class CopyCheck {
         List<Long> creationTimes = readCreationTimes();
         boolean hasEvidence = view.assignment().hasStoreIdentity();
         boolean hasRecordedOrigin = hasEvidence && !isCopy(identity, creationTimes);
-        List<Integer> restoredBuckets = context.directory().listRestoredBuckets();
+        List<Integer> restoredBuckets = context.directory().findRestores().restored().stream()
+                .filter(index -> !RestoredBucketCheck.isAcceptancePending(view, index))
+                .toList();
         UUID storeId = establishStoreId(view, status -> {
             boolean mayBeOutdated = status.needsAcceptance() || !restoredBuckets.isEmpty();
             if (!hasEvidence) {
@@ -76,7 +78,7 @@ final class CopyCheck {
                 verifyContainers(view, BucketBehindException.class);
             }
         });
-        context.directory().acceptRestoredBuckets(restoredBuckets);
+        restoredBuckets.forEach(context.directory()::acceptRestoredBucket);
         identity.setStoreId(storeId.toString());
         addAttributes(identity, creationTimes);
         return identity.clearBucketNames().addAllBucketNames(context.getBucketNames());

@@ -2,6 +2,7 @@ package io.epochstore.server.identity;
 
 import io.epochstore.core.bucket.BucketOwnershipException;
 import io.epochstore.core.bucket.MonitoredBuckets;
+import io.epochstore.core.bucket.RestoreFindings;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.IncompatibleStoreException;
 import io.epochstore.objectstore.ObjectStore;
@@ -48,6 +49,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
     private final TaskScope tasks;
     private final IdentityContext context;
     private final CopyCheck copyCheck;
+    private final RestoredBucketCheck restoredBucketCheck;
     private final JoinCheck joinCheck;
     private final EnsembleArbiter arbiter;
     private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
@@ -83,6 +85,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
                 coordinator,
                 scoped);
         this.copyCheck = new CopyCheck(context);
+        this.restoredBucketCheck = new RestoredBucketCheck(context);
         this.joinCheck = new JoinCheck(context, transport, copyCheck);
         this.arbiter = new EnsembleArbiter(context);
     }
@@ -105,6 +108,8 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
         });
         startTask("identity-join", () -> {
             awaitVerification();
+            // A founder must first read a restored bucket, to verify that it is complete.
+            context.directory().setRestorePolicy(restoredBucketCheck);
             verified.set(true);
             onVerified.run();
             startPeriodicTask("identity-founder", EnsembleArbiter.POLL_INTERVAL, this::followFounder);
@@ -141,10 +146,11 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
     public void acceptRestore(long expectedVersion) {
         var operations = new ClusterOperations(context.coordinator());
         context.directory().loadRecord();
-        List<Integer> restoredBuckets = context.directory().listRestoredBuckets();
-        operations.acceptRestore(copyCheck.establishAttributes(context.readFreshView()), expectedVersion);
+        RestoreFindings findings = context.directory().findRestores();
+        operations.acceptRestore(
+                copyCheck.establishAttributes(context.readFreshView()), findings.unreachable(), expectedVersion);
         var _ = context.ownership().recordAcceptance(context.directory().getRecord());
-        context.directory().acceptRestoredBuckets(restoredBuckets);
+        findings.restored().forEach(context.directory()::acceptRestoredBucket);
         operations.awaitReopening();
         LOG.warn("An operator has accepted the store {} as a restore", context.getBucketNames());
     }
@@ -209,8 +215,9 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
 
     private void retainStore() {
         searchRecordsAfterRestore();
-        setConflict(
-                arbiter.retainStore().or(() -> bucketConflicts.values().stream().findFirst()));
+        setConflict(arbiter.retainStore()
+                .or(() -> bucketConflicts.values().stream().findFirst())
+                .or(restoredBucketCheck::findConflict));
     }
 
     /** Returns once bucket {@code index} records this store as its owner. One that was added in format 3 has no record. */

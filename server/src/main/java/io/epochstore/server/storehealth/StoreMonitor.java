@@ -4,6 +4,7 @@ import io.epochstore.core.bucket.BucketConnector;
 import io.epochstore.core.bucket.BucketStatus;
 import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStore;
@@ -58,7 +59,7 @@ public final class StoreMonitor {
                 formatBuckets.stream()
                         .map(bucket -> new MeteredBucket(bucket, registry))
                         .toList(),
-                uri -> new MeteredBucket(connector.openBucket(uri), registry),
+                new MeteredConnector(connector, registry),
                 environment);
     }
 
@@ -131,6 +132,18 @@ public final class StoreMonitor {
                     .description("1 if the bucket is unreachable, unverified, or much slower than the others")
                     .tag("bucket", Integer.toString(index))
                     .register(registry);
+        }
+    }
+
+    private record MeteredConnector(BucketConnector delegate, MeterRegistry registry) implements BucketConnector {
+        @Override
+        public ObjectStore openBucket(String uri) {
+            return new MeteredBucket(delegate.openBucket(uri), registry);
+        }
+
+        @Override
+        public ObjectStore openCheckedBucket(AddedBucket entry) {
+            return new MeteredBucket(delegate.openCheckedBucket(entry), registry);
         }
     }
 
