@@ -18,7 +18,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Distributed MinIO passes the store check behind a proxy | Open | Not tried |
 | Bucket settings are checked only at start-up | [Fixed](bug-unchecked-buckets.md) | Except for a bucket that is accepted as unsafe |
 | Tools read one copy of a damaged extent | [Fixed](bug-repair-ignores-intact-copies.md) | |
-| `repair` makes a temporary absence permanent | [Open](bug-repair-gives-up-absent-object.md) | Reproduced in a test; no fix tried |
+| `repair` makes a temporary absence permanent | [Fixed](bug-repair-gives-up-absent-object.md) | Unless listings omit the object too |
 | `repair` does not report every lost row | Partly open | [Fixed](bug-repair-restores-outdated-rows.md) for most single records, [open](bug-repair-hides-lost-table-chunk.md) for several |
 | Retention continues after an acknowledged pause | [Fixed](bug-truncation-after-pause.md) | |
 | Older resumption supersedes a retention pause | Partly open | [A superseded pause now fails](bug-truncation-after-pause.md). A pause by a build before 0.1.0, after a rollback, was not tried |

@@ -12,6 +12,7 @@ import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.ObjectKind;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
 import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -45,6 +46,20 @@ class StoreToolsTest {
                 }
             }
             assertThat(countWrites(cluster)).isEqualTo(writeCount);
+        });
+    }
+
+    @Test
+    void exportDoesNotOmitAListedLogChunkWhoseGetsFindNothing() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            writeAllTiers(cluster, container);
+            container.close();
+            String lastKey = listKeys(cluster.openStoredSegment(NAME)).getLast().format();
+            cluster.injectFault(request -> request.key().equals(lastKey), new StoreFault.ReportAbsent());
+
+            assertThatThrownBy(() -> cluster.openStoredSegment(NAME))
+                    .hasMessageContainingAll(lastKey, "a listing shows it");
         });
     }
 

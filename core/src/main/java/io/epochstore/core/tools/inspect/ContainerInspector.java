@@ -2,10 +2,15 @@ package io.epochstore.core.tools.inspect;
 
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.format.table.TableSettings;
@@ -14,9 +19,15 @@ import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.state.segment.Snapshot;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ListPage;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -95,6 +106,69 @@ public final class ContainerInspector {
     /** Moves to a version that includes everything committed before this call. */
     public void refreshVersion() {
         version = toVersion(recovery.recoverReadOnly(TakeoverHint.NONE));
+    }
+
+    /**
+     * Moves to a version whose ends a listing confirms. A reader creates no seal, so otherwise only 404s show them.
+     *
+     * @throws CorruptObjectException if GETs keep reporting a listed slot as absent
+     */
+    void verifyEndsByListing() {
+        Set<String> listedKeys = new HashSet<>();
+        listEndSlots().forEach(end -> listedKeys.addAll(store.rereadOnFailure(() -> listSiblingKeys(end))));
+        var _ = store.rereadOnFailure(() -> {
+            if (listEndSlots().stream().anyMatch(listedKeys::contains)) {
+                refreshVersion();
+                listEndSlots().stream().filter(listedKeys::contains).forEach(this::requireSeal);
+            }
+            return version;
+        });
+    }
+
+    /** Omits a replicated log, whose end needs 404s from a majority and must not depend on any one bucket. */
+    private List<String> listEndSlots() {
+        JournalState journal = version.journal();
+        List<ChunkKey> ends = new ArrayList<>(store.listSuccessorProbes(journal.epoch()));
+        ends.removeIf(EpochKey.class::isInstance);
+        if (journal.epoch() >= Format.FIRST_EPOCH) {
+            ends.add(version.getJournalEnd());
+            if (journal.placement().logBuckets().size() == 1) {
+                ends.add(version.getLogEnd());
+            }
+        }
+        return ends.stream().map(ChunkKey::format).toList();
+    }
+
+    /** Lists only the bucket of {@code key}, since another one may be down. */
+    private List<String> listSiblingKeys(String key) {
+        int bucket = store.buckets().locate(key);
+        List<String> keys = new ArrayList<>();
+        if (!store.buckets().getListedBuckets().contains(bucket)) {
+            return keys;
+        }
+        try {
+            String cursor = null;
+            do {
+                ListPage page =
+                        store.buckets().getBucket(bucket).list(key.substring(0, key.lastIndexOf('/') + 1), cursor);
+                page.objects().forEach(entry -> keys.add(entry.key()));
+                cursor = page.nextCursor();
+            } while (cursor != null);
+            return keys;
+        } catch (ObjectStoreException failure) {
+            throw CorruptObjectException.forRefusedRead(key, failure);
+        }
+    }
+
+    private void requireSeal(String key) {
+        var slot = (SystemChunkKey) ChunkKey.parse(key).orElseThrow();
+        if (store.objects()
+                .readBytes(key, ByteRange.all())
+                .filter(bytes -> Envelope.isSeal(store.clusterId(), slot, bytes))
+                .isEmpty()) {
+            throw CorruptObjectException.forMissingObject(
+                    key, "a listing shows it, so repeat the command when the store is healthy");
+        }
     }
 
     /** Runs {@code query}, which must have no side effects, and repeats it on a newer version if a table chunk was collected. */

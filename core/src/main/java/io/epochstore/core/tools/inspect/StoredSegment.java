@@ -51,6 +51,7 @@ public final class StoredSegment {
      */
     public StoredSegment(ContainerStore store, Environment environment, String name) {
         inspector = new ContainerInspector(store, environment, new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES));
+        inspector.verifyEndsByListing();
         scheduler = environment.scheduler();
         reader = new RangeReader(store, scheduler);
         segment = inspector

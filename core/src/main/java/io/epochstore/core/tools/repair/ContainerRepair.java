@@ -91,11 +91,17 @@ final class ContainerRepair {
             return false;
         }
         diagnosis.recordDamage();
+        context.checkMissingObjects();
         observedDamage.addAll(context.getDamage().keySet());
         if (!context.isDryRun() && diagnosis.isTakeoverLossless()) {
             reserveContainer(context);
         }
+        context.clearAbsences();
         Rebuild.Result result = rebuildLatestEpoch(context, diagnosis);
+        // A dry run fences nobody, so the owner may have created an object that was absent.
+        if (!context.verifyAbsences() && !context.isDryRun()) {
+            return false;
+        }
         if (!context.isDryRun()) {
             commitEpoch(context, result);
         } else if (observedDamage.addAll(context.getDamage().keySet())) {

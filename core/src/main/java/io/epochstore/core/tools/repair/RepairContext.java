@@ -1,5 +1,9 @@
 package io.epochstore.core.tools.repair;
 
+import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
+import com.google.common.collect.Iterables;
 import io.epochstore.core.format.layout.BackoffRereader;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -18,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,7 +33,9 @@ import java.util.function.Supplier;
 /** The store of one container, and the damage that is known in it. Thread-safe; methods that use the store block. */
 final class RepairContext {
     private static final int MAX_CONCURRENT_REQUESTS = 16;
+    private static final int MAX_KEYS_IN_MESSAGE = 10;
 
+    private final AbsenceRecorder absences;
     private final ContainerStore store;
     private final Environment environment;
     private final boolean dryRun;
@@ -47,10 +54,12 @@ final class RepairContext {
             boolean dryRun,
             RepairProgress progress,
             Predicate<String> routesToContainer) {
-        var rereader = new BackoffRereader(
-                environment, confirmedKeys::contains, failure -> confirmedKeys.add(failure.getKey()));
-        this.store =
-                new ContainerStore(store.objects(), store.buckets(), store.clusterId(), store.containerId(), rereader);
+        absences = new AbsenceRecorder(store.objects());
+        var rereader = new BackoffRereader(environment, confirmedKeys::contains, failure -> {
+            confirmedKeys.add(failure.getKey());
+            absences.confirmAbsence(failure.getKey());
+        });
+        this.store = new ContainerStore(absences, store.buckets(), store.clusterId(), store.containerId(), rereader);
         this.environment = environment;
         this.dryRun = dryRun;
         this.progress = progress;
@@ -157,7 +166,71 @@ final class RepairContext {
 
     /** Lists the keys that differ from {@code key} only in their last component. */
     void listSiblingKeys(ChunkKey key, ObjLongConsumer<ChunkKey> action) {
-        listKeys(key.format().substring(0, key.format().lastIndexOf('/') + 1), action);
+        listKeys(getParentPrefix(key.format()), action);
+    }
+
+    /** Excludes all earlier GETs from {@link #verifyAbsences}. */
+    void clearAbsences() {
+        absences.clearKeys();
+    }
+
+    /**
+     * Returns whether a listing omits every object that a GET has reported as absent. If not, such an object is readable
+     * by now, and whatever was derived from its absence is invalid.
+     *
+     * @throws IllegalStateException if a listed object is still reported as absent
+     */
+    boolean verifyAbsences() {
+        return findListedKeys(absences.getAbsentKeys()).isEmpty();
+    }
+
+    /** Throws {@link IllegalStateException} if a listing shows a damaged object that GETs report as absent. */
+    void checkMissingObjects() {
+        var _ = findListedKeys(getDamage().values().stream()
+                .filter(CorruptObjectException::isMissing)
+                .map(CorruptObjectException::getKey)
+                .collect(toImmutableSet()));
+    }
+
+    /** Returns those of {@code keys} that a listing shows, and throws if GETs report one of them as absent. */
+    private Set<String> findListedKeys(Set<String> keys) {
+        Set<String> listedKeys = selectListedKeys(keys);
+        // The second listing excludes the objects that an owner has collected since the first.
+        Set<String> suspectKeys = selectListedKeys(selectAbsentKeys(listedKeys));
+        checkState(
+                suspectKeys.isEmpty(),
+                "container %s was not repaired: a listing shows %s objects that GETs report as absent, such as %s. Repeat the"
+                        + " repair when the store is healthy. If such an object is permanently unreadable, delete its key first",
+                getContainerId(),
+                suspectKeys.size(),
+                Iterables.limit(suspectKeys, MAX_KEYS_IN_MESSAGE));
+        return listedKeys;
+    }
+
+    private Set<String> selectAbsentKeys(Set<String> keys) {
+        Set<String> absentKeys = new ConcurrentSkipListSet<>();
+        forEachInParallel(List.copyOf(keys), key -> {
+            if (!store.objects().exists(key)) {
+                absentKeys.add(key);
+            }
+        });
+        return absentKeys;
+    }
+
+    private Set<String> selectListedKeys(Set<String> keys) {
+        Set<String> listedKeys = new ConcurrentSkipListSet<>();
+        forEachInParallel(
+                keys.stream().map(RepairContext::getParentPrefix).distinct().toList(),
+                prefix -> listKeys(prefix, (key, _) -> {
+                    if (keys.contains(key.format())) {
+                        listedKeys.add(key.format());
+                    }
+                }));
+        return listedKeys;
+    }
+
+    private static String getParentPrefix(String key) {
+        return key.substring(0, key.lastIndexOf('/') + 1);
     }
 
     <T, R> List<R> mapInParallel(List<T> items, Function<T, R> function) {

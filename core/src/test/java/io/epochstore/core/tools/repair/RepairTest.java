@@ -1,7 +1,6 @@
 package io.epochstore.core.tools.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.Append;
@@ -16,7 +15,6 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
@@ -24,8 +22,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -226,13 +226,45 @@ class RepairTest {
             String key = fixture.getFirstChunkKey();
             cluster.store.setFaultInjector(
                     request -> request.key().equals(key) ? new StoreFault.ReportAbsent() : new StoreFault.None());
-            cluster.await(cluster.startRepair().reports().exceptionally(_ -> List.of()));
+            Set<String> storedKeys = Set.copyOf(cluster.getObjects().keySet());
+
+            assertThatThrownBy(cluster::runRepair).hasMessageContainingAll("was not repaired", key);
+
+            assertThat(cluster.getObjects().keySet()).isEqualTo(storedKeys);
             cluster.store.setFaultInjector(_ -> new StoreFault.None());
             fixture.replaceOwner();
+            assertThat(fixture.readText(0, 3)).isEqualTo("aaa");
+        });
+    }
 
-            KnownBug.expectFailure(
-                    "bug-repair-gives-up-absent-object",
-                    () -> assertThatCode(() -> fixture.readText(0, 3)).doesNotThrowAnyException());
+    /** Without tables, only the rebuild reads the pack. Its GETs find nothing until the rebuild writes, or for ever. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void listedChunkWithoutARowIsNotGivenUp(boolean returnsDuringRepair) {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            fixture.owner.process().kill();
+            String key = fixture.getFirstChunkKey();
+            cluster.getObjects().keySet().removeIf(stored -> stored.contains("/table/"));
+            var readable = new AtomicBoolean();
+            cluster.store.setFaultInjector(request -> {
+                if (request.operation() == StoreRequest.Operation.CREATE
+                        && request.key().contains("/table/")) {
+                    readable.compareAndSet(false, returnsDuringRepair);
+                }
+                return request.key().equals(key) && !readable.get()
+                        ? new StoreFault.ReportAbsent()
+                        : new StoreFault.None();
+            });
+
+            if (!returnsDuringRepair) {
+                assertThatThrownBy(cluster::runRepair).hasMessageContainingAll("was not repaired", key);
+                readable.set(true);
+            }
+            fixture.repairOnce();
+
+            assertThat(fixture.readText(0, 3)).isEqualTo("aaa");
         });
     }
 
