@@ -8,4 +8,6 @@
 
 **Fix.** The repair discards the intact records below those seals, except slot 1.
 
-**Test.** `LostTailTest.repairOfTheNextEpochRecordLeaksNoJournalRecord`.
+**Sibling.** With three log buckets, the repair kept a majority of the copies of the log's seal, and leaked the third. It now marks that copy.
+
+**Tests.** `LostTailTest.repairOfTheNextEpochRecordLeaksNoJournalRecord` and `repairOfTheNextEpochRecordLeaksNoCopyOfALogSeal`.

@@ -73,6 +73,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Writer rows and empty segments stay | No bug | They last until their removal or deletion. Expiry is a missing feature |
 | Suspect interval rows are never removed | Open | Not tried. [Most takeovers now add one](bug-late-commit-dated-early.md) |
 | Removed bytes stay in a partly truncated, quarantined or locked object | No bug | Documented: collection deletes whole objects |
+| A node overtakes `repair --object` with the next journal key | [Fixed](bug-node-overtakes-repair.md) | |
 | `repair` releases a permanent journal slot | [Fixed](bug-repair-frees-first-journal-slot.md) | |
 | RSS can exceed the memory size | Open | Not tried |
 | Takeover bound excludes retries and waits | Open | Not tried, except for memory and bucket outages, above |

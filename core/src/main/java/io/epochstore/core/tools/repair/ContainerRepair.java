@@ -96,6 +96,7 @@ final class ContainerRepair {
         if (!context.isDryRun() && diagnosis.isTakeoverLossless()) {
             reserveContainer(context);
         }
+        diagnosis.findLostJournalEnd().ifPresent(context::createPlaceholder);
         context.clearAbsences();
         Rebuild.Result result = rebuildLatestEpoch(context, diagnosis);
         // A dry run fences nobody, so the owner may have created an object that was absent.
@@ -178,7 +179,7 @@ final class ContainerRepair {
     private static void commitEpoch(RepairContext context, Rebuild.Result result) {
         ContainerStore store = context.getStore();
         // The search for the latest epoch needs consecutive records, and a slow contender must not claim a lost one.
-        context.getDamage().keySet().stream().filter(EpochKey.class::isInstance).forEach(context::occupyEpochKey);
+        context.getDamage().keySet().stream().filter(EpochKey.class::isInstance).forEach(context::createPlaceholder);
         new Takeover(store, context.getEnvironment())
                 .claimRebuilt(
                         OWNER_ID,

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -83,6 +84,13 @@ final class Diagnosis {
     /** Returns false if an ordinary takeover could overlook a missing object, and record an end below it. */
     boolean isTakeoverLossless() {
         return damage.keySet().stream().noneMatch(firstFreeKeys::contains);
+    }
+
+    /** Returns the first free journal slot if its record is lost. Without a placeholder, a takeover would seal that slot. */
+    Optional<ChunkKey> findLostJournalEnd() {
+        return firstFreeKeys.stream()
+                .filter(key -> key instanceof JournalKey && damage.containsKey(key))
+                .findFirst();
     }
 
     /** Returns the damaged log chunks of the latest epoch, which its owner may have in memory, and the reported free keys. */

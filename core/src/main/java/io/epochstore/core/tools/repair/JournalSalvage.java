@@ -176,7 +176,7 @@ final class JournalSalvage {
         }
         // A contender that created the record now could choose other buckets than those which the repair seals.
         var key = new EpochKey(context.getContainerId(), epoch);
-        context.occupyEpochKey(key);
+        context.createPlaceholder(key);
         if (EpochRecord.readIfIntact(context.getStore(), epoch).isPresent()) {
             throw new FencedException(key, "another contender claimed the epoch");
         }

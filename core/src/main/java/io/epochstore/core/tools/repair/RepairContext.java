@@ -144,8 +144,11 @@ final class RepairContext {
                         new EpochKey(getContainerId(), epoch), "epoch records are permanent")));
     }
 
-    /** Creates a placeholder unless {@code key} exists, so that no contender can claim its epoch. A dry run creates none. */
-    void occupyEpochKey(ChunkKey key) {
+    /**
+     * Creates an invalid record at the epoch or journal key {@code key}, which stops every takeover until a repair commits.
+     * Has no effect if the key exists, or in a dry run.
+     */
+    void createPlaceholder(ChunkKey key) {
         if (!dryRun) {
             var _ = store.createObject(key, Envelope.encode(store.clusterId(), key, new byte[0]));
         }

@@ -110,6 +110,10 @@ final class SlotDisposal {
                     .flatMap(offset -> slots.listSealCopies(offset).stream())
                     .forEach(
                             seal -> disposal.keepPermanently(seal, "the lost " + successor + " may name it as a seal"));
+            // A majority of the copies seals a slot. The others are marked, as by a takeover.
+            slots.getSeals().tailSet(slots.getProvenOffset()).stream()
+                    .flatMap(offset -> slots.listCopies(offset).stream())
+                    .forEach(disposal::discardObject);
         }
         // No record has marked the journal of that epoch. The slots below its seals fence nobody.
         journal.getSeals().tailSet(journal.getProvenOffset()).stream()

@@ -30,6 +30,7 @@ import io.epochstore.simulator.StoreRequest;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -219,6 +220,21 @@ class LostTailTest {
 
             assertThat(cluster.runFsck().problems()).isEmpty();
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairOfTheNextEpochRecordLeaksNoCopyOfALogSeal(boolean checkpointsEachAppend) {
+        LongStream.range(0, 8)
+                .forEach(seed -> runScenario(seed, RepairCluster.Layout.REPLICATED_LOG, cluster -> {
+                    CrashedOwner owner = appendAndCrash(cluster, 2, checkpointsEachAppend);
+                    var nextRecord = new EpochKey(owner.logEnd().containerId(), 2);
+
+                    assertThat(runRepair(cluster, List.of(nextRecord), /* releaseQuarantine= */ false))
+                            .isNotEmpty();
+
+                    assertThat(cluster.runFsck().problems()).isEmpty();
+                }));
     }
 
     private static void corruptCheckpointRecords(RepairCluster cluster, CrashedOwner owner) {

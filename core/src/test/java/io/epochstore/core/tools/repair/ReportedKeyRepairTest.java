@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.LogQuorum;
+import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -132,6 +134,35 @@ class ReportedKeyRepairTest {
 
             assertThat(cluster.await(repair.reports())).isEmpty();
             assertThat(cluster.recoverVersion().journal().epoch()).isOne();
+        });
+    }
+
+    @Test
+    void nodeCannotOvertakeTheRepairOfAReportedJournalSlot() {
+        runScenarios((cluster, fixture) -> {
+            String key = cluster.recoverVersion().getJournalEnd().format();
+            RepairCluster.RepairProcess repair = startRepair(cluster, FreeKey.JOURNAL_SLOT);
+            var reached = new CompletableFuture<Void>();
+            var release = new CompletableFuture<Void>();
+            cluster.store.setFaultInjector(request -> {
+                if (request.operation() == StoreRequest.Operation.CREATE
+                        && request.key().contains("/E2/table/")) {
+                    reached.complete(null);
+                    return new StoreFault.Hold(release);
+                }
+                return new StoreFault.None();
+            });
+            cluster.await(reached);
+            fixture.owner = cluster.startNode();
+            cluster.waitForState(fixture.owner, ContainerStatus.State.DAMAGED);
+            release.complete(null);
+
+            assertThat(cluster.await(repair.reports()))
+                    .flatExtracting(RepairReport::damagedObjects)
+                    .extracting(Problem::subject)
+                    .containsExactly(key);
+            cluster.waitForState(fixture.owner, ContainerStatus.State.SERVING);
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
         });
     }
 
