@@ -50,8 +50,9 @@ None lost or duplicated an append.
 ## Defects in the test
 
 - A store request that met a partition of 0.5 s hung for the whole attempt timeout of 10 s. It is now retransmitted.
-- It called every failover of a victim's peer wrong. Either end of a broken link may be the cause, unless one has lost most of its peers.
-- The operator moved a container back to the node whose log PUTs failed, which is a second fault.
+- It called every failover of a victim's peer wrong, so either end of a broken link was exempted. Heartbeats through ZooKeeper made that
+  exemption obsolete. It hid the mutant `one-source-fails-peer`, and is removed.
+- The operator moved a container back to the node whose log PUTs failed, which is a second fault. Such moves are permitted again, with the same bound.
 - Two nodes that have lost their link and other links cannot find out which of them is healthy. That fault now needs three nodes.
 
 ## Mutants

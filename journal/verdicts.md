@@ -89,10 +89,10 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Long simulations were not repeated | Open | No run of 150,000 takeovers is recorded for stored format 4. About one seed in several thousand fails: a renewal restarts the final read-back, the event limit is reached, or a takeover exceeds 3 s by 10 ms |
 | Simulated client of large batches was changed | Open | A model's review found that the change hides the refusal above. It was not undone |
 | Refusals of a container that was damaged are excused | Open | A model's review accepted the case, but found that the excuse has no age limit |
-| Cluster simulation was narrowed | Open | A model's review showed that two exemptions hide faults. They remain |
+| Cluster simulation was narrowed | Fixed | The exemptions for broken links and failing log PUTs are removed. That of a controller without ZooKeeper [hid a bug](bug-failover-to-node-without-zookeeper.md), and now covers only entries that it cannot learn of |
 | Controller tests were deleted | No bug | A model's review found that their rules were removed, and that the replacement is tested |
 | Four checks excuse one more case | No bug | Reviewed when they changed; a model's review accepted three of them again |
-| Tests that check less than before | Open | A model's review found three of them weaker. They were not restored |
+| Tests that check less than before | Partly open | `BackpressureTest`, `QueryLimiterTest`, `StalledReaderTest` and `RequestHedgingTest` assert the dropped properties again. Consumable content in the simulated store is checked less |
 | Simulations omit known failing faults | Partly open | Lost runs of slots and lost log seals are now injected. The others were not added |
 | Mutants were not all rerun | Open | No complete run is recorded for stored format 4 |
 | Checks that did not run on the final code | Open | No run of the fleet, of 600 simulated nodes or on separate machines is recorded since |

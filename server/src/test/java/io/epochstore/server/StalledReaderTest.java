@@ -3,6 +3,7 @@ package io.epochstore.server;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SubscribeRequest;
@@ -44,6 +45,7 @@ class StalledReaderTest {
     private static final int SEGMENT_BYTES = 4 << 20;
     private static final String CONTAINER_READ_BYTES = "epochstore_container_read_bytes_total\\{.*}";
     private static final String DELIVERY_EVICTIONS = "epochstore_client_memory_evictions_total\\{.*deliveries.*}";
+    private static final String DELIVERY_REFUSALS = "epochstore_client_memory_refusals_total\\{.*deliveries.*}";
     private static final UnpooledByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(true);
 
     private static TestCluster cluster;
@@ -114,7 +116,12 @@ class StalledReaderTest {
                 .isZero();
 
         long initialBytes = sumMetric(CONTAINER_READ_BYTES);
+        long initialRefusalCount = sumMetric(DELIVERY_REFUSALS);
+        Stopwatch stopwatch = Stopwatch.createStarted();
         startSubscription(1).responding().join();
+        assertThat(sumMetric(DELIVERY_REFUSALS) - initialRefusalCount)
+                .as("refused attempts, which are at least 20 ms apart")
+                .isLessThanOrEqualTo(1 + stopwatch.elapsed().toMillis() / 20);
         assertThat(sumMetric(DELIVERY_EVICTIONS) - initialEvictionCount).isOne();
         assertThat(sumMetric(CONTAINER_READ_BYTES) - initialBytes)
                 .as("bytes of the refused attempt and of the one after the eviction")

@@ -154,10 +154,14 @@ class BackpressureTest {
         });
     }
 
-    @Test
-    void fastCheckpointIsSplitIntoParallelChunks() {
+    @ParameterizedTest
+    @CsvSource({"true, 2, 0", "false, 0, 1"})
+    void fastCheckpointSplitsOnlyPacksIntoParallelChunks(
+            boolean forcesPacks, int expectedPackCount, int expectedSegmentChunkCount) {
         var onlyPacks = new CheckpointSettings(128_000_000, 128, Duration.ofSeconds(15), Integer.MAX_VALUE, 8);
-        runScenario(ContainerConfig.DEFAULT.withCheckpoint(onlyPacks), 1, cluster -> {
+        ContainerConfig config =
+                forcesPacks ? ContainerConfig.DEFAULT.withCheckpoint(onlyPacks) : ContainerConfig.DEFAULT;
+        runScenario(config, 1, cluster -> {
             Container container = cluster.openContainer("a");
             Writer writer = cluster.createSegment(container, "truck");
             var expected = new StringBuilder();
@@ -168,7 +172,8 @@ class BackpressureTest {
             }
             cluster.await(container.checkpointNow());
 
-            assertThat(cluster.findKeys("/pack/")).hasSize(2);
+            assertThat(cluster.findKeys("/pack/")).hasSize(expectedPackCount);
+            assertThat(cluster.findKeys("/segment/")).hasSize(expectedSegmentChunkCount);
             assertThat(cluster.readAll(container, writer).contentEquals(expected))
                     .isTrue();
         });

@@ -113,7 +113,7 @@ public final class Coordinator implements AutoCloseable {
         session.addConnectionListener(listener);
     }
 
-    boolean isConnected() {
+    public boolean isConnected() {
         return session.isConnected();
     }
 

@@ -166,9 +166,9 @@ public final class ClusterAgent implements AutoCloseable {
                 .setIncarnation(self)
                 .setSequence(ownHealth.heartbeat().getSequence() + 1)
                 .addAllLostPeers(detector.getLostPeers())
-                .setZookeeperUnreachable(coordinator.isStale())
+                .setZookeeperUnreachable(isZooKeeperUnreachable())
                 .setResigned(coordinator.isStale()
-                        || tickCount - writeFailureTick < FailureDetector.SILENCE_TICKS
+                        || hasRecentWriteFailure()
                         || detector.suspectsSelf()
                         || controller.mayBeInCrashLoop(
                                 ownMember, environment.clock().nanoTime()))
@@ -180,6 +180,15 @@ public final class ClusterAgent implements AutoCloseable {
             coordinator.relayHeartbeat(heartbeat);
         }
         evaluateCluster();
+    }
+
+    /** A controller that resigns after losing its connection must receive no container from its successor. */
+    private boolean isZooKeeperUnreachable() {
+        return coordinator.isStale() || (hasRecentWriteFailure() && !coordinator.isConnected());
+    }
+
+    private boolean hasRecentWriteFailure() {
+        return tickCount - writeFailureTick < FailureDetector.SILENCE_TICKS;
     }
 
     private PeerHealth getHealth(long member) {
@@ -194,7 +203,7 @@ public final class ClusterAgent implements AutoCloseable {
 
     /** Returns whether a field has changed for which failovers wait. */
     private boolean isHeartbeatOutdated() {
-        return ownHealth.heartbeat().getZookeeperUnreachable() != coordinator.isStale()
+        return ownHealth.heartbeat().getZookeeperUnreachable() != isZooKeeperUnreachable()
                 || !ownHealth.heartbeat().getLostPeersList().equals(detector.getLostPeers());
     }
 
@@ -204,7 +213,7 @@ public final class ClusterAgent implements AutoCloseable {
             heartbeatTask.schedule();
             return;
         }
-        boolean mayWrite = !writeInProgress && !coordinator.isStale();
+        boolean mayWrite = !writeInProgress && !isZooKeeperUnreachable();
         ClusterView view = coordinator.getView();
         long nowNanos = environment.clock().nanoTime();
         if (view.assignment().getRevision() != loggedView.assignment().getRevision()) {

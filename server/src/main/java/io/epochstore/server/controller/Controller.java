@@ -148,18 +148,23 @@ final class Controller {
         }
         for (int containerId = 0; containerId < next.getContainersCount(); containerId++) {
             ContainerEntry.Builder entry = next.getContainersBuilder(containerId);
+            if (!members.getIncarnations().contains(entry.getOwner())
+                    && mayHaveMissedAssignment(entry.getTarget(), containerId, entry, cluster)) {
+                // It would otherwise succeed the failed owner.
+                entry.clearTarget();
+            }
             if (mayHaveMissedAssignment(entry.getOwner(), containerId, entry, cluster)) {
                 ContainerEntries.setOwner(entry, entry.getTarget());
             }
         }
     }
 
-    /** An owner that cannot read the assignment will never open the container. */
+    /** A member that cannot read the assignment will never open the container. */
     private static boolean mayHaveMissedAssignment(
-            long owner, int containerId, ContainerEntry.Builder entry, Observation cluster) {
-        PeerHealth health = cluster.getHealth(owner);
+            long member, int containerId, ContainerEntry.Builder entry, Observation cluster) {
+        PeerHealth health = cluster.getHealth(member);
         return health.isAlive()
-                && !cluster.reachesZooKeeper(owner)
+                && !cluster.reachesZooKeeper(member)
                 && health.findContainer(containerId)
                         .filter(report -> ContainerEntries.isServing(entry, report))
                         .isEmpty();

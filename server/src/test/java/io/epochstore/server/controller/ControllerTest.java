@@ -232,6 +232,20 @@ class ControllerTest extends ControllerFixture {
     }
 
     @Test
+    void targetWithoutZooKeeperDoesNotSucceedFailedOwner() {
+        Assignment.Builder moving = assignment.toBuilder();
+        moving.getContainersBuilder(0).setOwner(2).setTarget(3);
+        assignment = moving.build();
+        targetState = HostedContainer.State.OPENING;
+        heartbeatEdits.put(3L, heartbeat -> heartbeat.setZookeeperUnreachable(true));
+        failures.put(2L, PeerHealth.Missing.REFUSED);
+
+        runStep();
+
+        assertThat(assignment.getContainers(0).getOwner()).isOne();
+    }
+
+    @Test
     void newMemberReceivesOnlyEqualShareOfFailover() {
         runForSeconds(30);
         registerMember(4, "node-4");

@@ -8,12 +8,17 @@ import io.epochstore.server.host.RequestException;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.ConnectionMemory;
 import io.epochstore.server.memory.ListenerBudgets;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class QueryLimiterTest {
     /** The queries that fit 3/4 of the default budget of 80 MiB. */
     private static final int MAX_QUERY_COUNT = 14_456;
+
+    /** The queries of all tenants, which fit 4/5 of that budget. */
+    private static final int MAX_NODE_QUERY_COUNT = 15_420;
 
     private final ListenerBudgets budgets = ListenerBudgets.create(() -> 0);
     private final CallMemory memory = openCall();
@@ -35,6 +40,18 @@ class QueryLimiterTest {
         outage.completeExceptionally(new IllegalStateException("the epoch has stopped"));
         assertThat(QueryLimiter.startQuery(memory, 1000, () -> CompletableFuture.completedFuture("page")))
                 .isCompletedWithValue("page");
+    }
+
+    @Test
+    void queriesOfAllTenantsFitTheNodeLimit() {
+        var outage = new CompletableFuture<String>();
+        List<CallMemory> tenants = Stream.generate(this::openCall).limit(4).toList();
+        for (int count = 0; count < MAX_NODE_QUERY_COUNT; count++) {
+            assertThat(QueryLimiter.startQuery(tenants.get(count % tenants.size()), 1, () -> outage))
+                    .isNotDone();
+        }
+
+        assertRefused(1);
     }
 
     @Test

@@ -28,6 +28,11 @@ final class AssignmentObserver {
     private final History history;
     private final Map<Long, String> hostsByIncarnation = new HashMap<>();
     private final Map<Long, String> nodeIdsByIncarnation = new HashMap<>();
+    private final Set<Long> controllersWithoutZooKeeper = new HashSet<>();
+
+    /** The containers that one of {@link #controllersWithoutZooKeeper} must open, although no successor chose it. */
+    private final Set<Integer> revocableContainerIds = new HashSet<>();
+
     private Assignment assignment = Assignment.getDefaultInstance();
 
     AssignmentObserver(Simulation simulation, History history) {
@@ -42,6 +47,14 @@ final class AssignmentObserver {
     /** Returns the host of a member that was ever admitted, or else an empty string. */
     String getHost(long incarnation) {
         return hostsByIncarnation.getOrDefault(incarnation, "");
+    }
+
+    /**
+     * Permits the revocation of the entries that the current controller cannot learn of: those of its own last write, whose
+     * response was lost, and those that it must reopen after a failed handoff.
+     */
+    void recordControllerWithoutZooKeeper() {
+        controllersWithoutZooKeeper.add(assignment.getController());
     }
 
     long countContainers(String nodeId) {
@@ -89,12 +102,27 @@ final class AssignmentObserver {
                         assignment.toBuilder().setContainers(containerId, entry).build();
             }
             long owner = assignment.getContainers(containerId).getOwner();
-            if (entry.getOwner() != 0 && owner != entry.getOwner() && owner != entry.getTarget()) {
+            if (entry.getOwner() != 0
+                    && owner != entry.getOwner()
+                    && owner != entry.getTarget()
+                    && !revocableContainerIds.contains(containerId)) {
                 failedMembers.add(entry.getOwner());
             }
+            updateRevocableContainers(containerId, entry.getOwner());
         }
         failedMembers.forEach(member -> history.addEvent(new Failover(getHost(member), simulation.getElapsedTime())));
         LOG.info("{}", this);
+    }
+
+    private void updateRevocableContainers(int containerId, long previousOwner) {
+        ContainerEntry entry = assignment.getContainers(containerId);
+        if (!entry.getServing()
+                && controllersWithoutZooKeeper.contains(entry.getOwner())
+                && (entry.getOwner() == assignment.getController() || entry.getOwner() == previousOwner)) {
+            revocableContainerIds.add(containerId);
+        } else {
+            revocableContainerIds.remove(containerId);
+        }
     }
 
     /** Returns whether {@code restored} shows the handoff that led to {@code entry}. */

@@ -95,6 +95,20 @@ final class ClusterSimulation {
         return isServed.get();
     }
 
+    /** Runs {@code scenario} on at least {@code minNodeCount} nodes, once they serve all containers. */
+    static History runScript(long seed, int minNodeCount, Consumer<ClusterSimulation> scenario) {
+        return runSeed(seed, minNodeCount, run -> {
+                    checkState(
+                            run.waitUntil(run.cluster::isConverged), "the cluster did not converge before the fault");
+                    scenario.accept(run);
+                })
+                .history();
+    }
+
+    SimulatedCluster getCluster() {
+        return cluster;
+    }
+
     private static Result runSeed(long seed, int minNodeCount, Consumer<ClusterSimulation> faultPhase) {
         var simulation = new Simulation(seed, MAX_EVENT_COUNT);
         var history = new History(simulation);
@@ -153,7 +167,7 @@ final class ClusterSimulation {
     }
 
     /** Returns false if {@code condition} does not hold within {@link #RECOVERY_TIMEOUT}. */
-    private boolean waitUntil(BooleanSupplier condition) {
+    boolean waitUntil(BooleanSupplier condition) {
         Duration deadline = simulation.getElapsedTime().plus(RECOVERY_TIMEOUT);
         while (!condition.getAsBoolean()) {
             if (simulation.getElapsedTime().compareTo(deadline) > 0) {

@@ -153,8 +153,8 @@ final class FaultInjector {
             }
             case ABORTED_HANDOFF -> abortHandoff(node);
             case NODE_ISOLATED -> partitionHost(victim, allHosts);
-            case NODE_WITHOUT_PEERS -> partitionNode(victim, cluster.getNodeHosts(), faultyHosts);
-            case NODE_WITHOUT_ONE_PEER -> partitionNode(victim, List.of(drawOtherNode(victim)), faultyHosts);
+            case NODE_WITHOUT_PEERS -> partitionHost(victim, cluster.getNodeHosts());
+            case NODE_WITHOUT_ONE_PEER -> partitionHost(victim, List.of(drawOtherNode(victim)));
             case NODE_WITHOUT_CLIENTS -> partitionHost(victim, clients);
             case NODE_WITHOUT_ONE_CLIENT -> partitionHost(victim, List.of(choices.drawElement(clients)));
             case CREDENTIALS_REFUSED -> {
@@ -165,9 +165,9 @@ final class FaultInjector {
             }
             case NODE_WITHOUT_ZOOKEEPER -> partitionHost(victim, List.of(SimulatedZooKeeper.HOST));
             case NODE_WITHOUT_STORE -> partitionHost(victim, List.of(STORE_HOST));
-            case NODE_WITHOUT_SOME_HOSTS -> partitionNode(victim, drawHosts(), faultyHosts);
+            case NODE_WITHOUT_SOME_HOSTS -> partitionHost(victim, drawHosts());
             case CRASH_WITH_CONTROLLER_WITHOUT_ZOOKEEPER -> {
-                faultyHosts.add(controller);
+                assignments.recordControllerWithoutZooKeeper();
                 yield combineFaults(
                         partitionHost(controller, List.of(SimulatedZooKeeper.HOST)),
                         simulation.schedule(choices.drawDuration(100, 10_000), node::kill),
@@ -184,9 +184,7 @@ final class FaultInjector {
                 network.stallConnections(victim, allHosts, 20_000);
                 yield () -> {};
             }
-            case LOG_PUT_FAILURE ->
-                // A move to the victim would succeed, and stall the container for a second time.
-                combineFaults(workload.preventMovesTo(victim), storeFaults.failLogPuts(victim, choices.drawOneIn(2)));
+            case LOG_PUT_FAILURE -> storeFaults.failLogPuts(victim, choices.drawOneIn(2));
             case STORE_ERRORS -> storeFaults.failRandomRequests();
             case NODE_ON_STORE_COPY -> cluster.startNodeOnStoreCopy()::kill;
             case SECOND_CLUSTER -> cluster.startNodeOnSecondZooKeeper()::kill;
@@ -254,16 +252,6 @@ final class FaultInjector {
         }
         zooKeeper.stopServer();
         return () -> zooKeeper.startServer(snapshot);
-    }
-
-    /** Unless {@code victim} loses several of its peers, and most, either end of each broken link may be at fault. */
-    private Cancellable partitionNode(String victim, List<String> others, List<String> faultyHosts) {
-        List<String> lostPeers =
-                getPeers(victim).stream().filter(others::contains).toList();
-        if (lostPeers.size() <= Math.max(1, getPeers(victim).size() / 2)) {
-            faultyHosts.addAll(lostPeers);
-        }
-        return partitionHost(victim, others);
     }
 
     private Cancellable partitionHost(String host, List<String> others) {

@@ -62,7 +62,9 @@ enum FaultKind {
     /** Returns whether the victim may lose its containers without a handoff. */
     boolean justifiesFailover() {
         return switch (this) {
-            case STORE_ERRORS,
+            case NODE_WITHOUT_ONE_PEER,
+                    NODE_WITHOUT_ZOOKEEPER,
+                    STORE_ERRORS,
                     NODE_ON_STORE_COPY,
                     SECOND_CLUSTER,
                     CLIENT_ISOLATED,

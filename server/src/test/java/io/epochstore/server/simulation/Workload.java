@@ -1,11 +1,8 @@
 package io.epochstore.server.simulation;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
-import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.Call;
@@ -33,7 +30,6 @@ final class Workload {
     private final List<Long> segmentIds = new ArrayList<>();
     private final Map<Long, Long> acknowledgedLengths = new HashMap<>();
     private final List<CompletableFuture<Void>> loadTasks = new ArrayList<>();
-    private final Multiset<String> excludedMoveTargets = HashMultiset.create();
     private final Map<String, ClientSession> sessionsByHost = new TreeMap<>();
     private final Endpoint operatorEndpoint;
     private final CompletableFuture<EpochstoreClient> operator;
@@ -144,12 +140,6 @@ final class Workload {
                 operator.resultNow().getAdmin().moveContainer(containerId, nodeId));
     }
 
-    /** Excludes {@code nodeId} from the operator's random moves until the result is cancelled. */
-    Cancellable preventMovesTo(String nodeId) {
-        excludedMoveTargets.add(nodeId);
-        return () -> excludedMoveTargets.remove(nodeId);
-    }
-
     void drainNode(String nodeId) {
         CompletableFuture<Void> drain = operator.resultNow().getAdmin().drainNode(nodeId);
         history.recordCall(Call.Kind.ADMINISTRATIVE, "drain of " + nodeId, drain);
@@ -207,9 +197,7 @@ final class Workload {
     private void moveContainers() {
         while (!stopping) {
             String target = choices.drawElement(cluster.getNodeHosts());
-            if (!excludedMoveTargets.contains(target)) {
-                moveContainer(choices.random().nextInt(cluster.getRecord().containerCount()), target);
-            }
+            moveContainer(choices.random().nextInt(cluster.getRecord().containerCount()), target);
             operatorEndpoint.getScheduler().sleep(choices.drawDuration(500, 10_000));
         }
     }

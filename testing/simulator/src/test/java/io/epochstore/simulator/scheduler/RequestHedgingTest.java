@@ -112,9 +112,8 @@ class RequestHedgingTest {
             content.release();
         });
 
-        // Up to three copies are in flight when the last permitted attempt fails.
-        long maxAttempts = RetryPolicy.BOUNDED.maxAttempts();
-        assertThat(store.getRequestCount(Operation.CREATE)).isBetween(maxAttempts, maxAttempts + 3);
+        // One copy is in flight when the last permitted attempt fails.
+        assertThat(store.getRequestCount(Operation.CREATE)).isEqualTo(RetryPolicy.BOUNDED.maxAttempts() + 1L);
     }
 
     @Test
