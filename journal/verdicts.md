@@ -39,8 +39,8 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Starting node exits on temporary store errors | [Fixed](bug-starting-node-exits.md) | |
 | Heap with all budgets full | Open | Not tried. [One table merge](bug-many-names-exhaust-heap.md) that exhausted it is fixed |
 | Takeovers wait for memory without a bound | [Open](bug-takeover-waits-for-memory.md) | Reproduced |
-| Surviving 0.1.0 process blocks containers | Open | Reproduced on real processes; no fix tried |
-| Calls exceed 30 s after a restart of all nodes | Open | No fix tried. A model tester saw such calls again, after successive crashes of several nodes |
+| Surviving 0.1.0 process blocks containers | [Fixed](bug-old-node-blocks-containers.md) | |
+| Calls exceed 30 s after a restart of all nodes | [Open](bug-restart-delays-add-up.md) | Reproduced in a test; no fix tried. A model tester saw such calls again, after successive crashes of several nodes |
 | One damaged table block stops all mutations of a container | [Open](bug-damaged-block-stops-mutations.md) | Reproduced in a test; no fix tried |
 | Node that alone gets wrong reads keeps its containers | [Open](bug-node-with-wrong-reads-keeps-container.md) | Reproduced |
 | Temporary 404s fail reads and end a starting node | Partly open | [Fixed](bug-starting-node-exits.md) for the start, [open](bug-wrong-404s-fail-reads.md) for reads |
@@ -52,8 +52,8 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Unavailable container blocks a client's other large appends | [Open](bug-oversized-append-blocks-others.md) | Reproduced in a test; no fix tried |
 | No takeover while ZooKeeper is down | [Open](bug-no-takeover-without-zookeeper.md) | Reproduced in a test; no fix tried |
 | Paused owner delays a takeover by 30 s on MinIO | [Open](bug-minio-lock-delays-takeover.md) | [Two locks no longer add up](bug-minio-locks-add-up.md); one still delays it |
-| Healthy nodes fail over under congestion | Open | Not tried |
-| Slow inbound link, and other late detections | Open | Not tried |
+| Healthy nodes fail over under congestion | [Open](bug-congestion-causes-failover.md) | Reproduced in a test; no fix tried |
+| Slow inbound link, and other late detections | [Open](bug-slow-inbound-link.md) | The slow link is reproduced in a test; no fix tried |
 | Move of a hot container stalls appends for 7 s | No bug | A missed latency target, within the bound of 30 s. Not traced |
 | One append of 51 s on an overloaded machine | Open | Not tried |
 | Compaction repeats a PUT that times out | [Fixed](bug-compaction-repeats-timed-out-put.md) | |

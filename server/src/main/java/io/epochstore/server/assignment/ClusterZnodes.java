@@ -137,7 +137,11 @@ final class ClusterZnodes {
     Heartbeat pollHeartbeat(Member peer) throws Exception {
         Heartbeat heartbeat =
                 Heartbeat.parseFrom(readIfPresent(getHeartbeatPath(peer)).orElse(ByteString.EMPTY));
-        writeIfPresent(getMemberPath(peer.getIncarnation()), peer);
+        String memberPath = getMemberPath(peer.getIncarnation());
+        // The failover of a peer without a session must not depend on writes, which an unstable ensemble fails first.
+        if (session.exists(memberPath, null)) {
+            writeIfPresent(memberPath, peer);
+        }
         return heartbeat;
     }
 

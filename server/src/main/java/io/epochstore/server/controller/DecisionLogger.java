@@ -59,15 +59,21 @@ final class DecisionLogger {
     }
 
     private static void logRemoval(Member member, Observation cluster) {
-        PeerHealth health = cluster.getHealth(member.getIncarnation());
         if (cluster.view().hasContainers(member.getIncarnation())) {
-            String cause = health.isAlive() ? "another process has its id" : "its heartbeat stream is " + health;
-            LOG.info(
-                    "Failing over node {}: {}",
-                    member.getNodeId(),
-                    health.hasStoreHealth(StoreHealth.UNREACHABLE) ? "it cannot reach the store" : cause);
+            LOG.info("Failing over node {}: {}", member.getNodeId(), describeFailure(member, cluster));
         }
         LOG.info("Node {} is no longer live", member.getNodeId());
+    }
+
+    private static String describeFailure(Member member, Observation cluster) {
+        PeerHealth health = cluster.getHealth(member.getIncarnation());
+        if (cluster.hasOlderFormat(member)) {
+            return "it has an older stored format";
+        }
+        if (health.hasStoreHealth(StoreHealth.UNREACHABLE)) {
+            return "it cannot reach the store";
+        }
+        return health.isAlive() ? "another process has its id" : "its heartbeat stream is " + health;
     }
 
     private static void logExclusionChange(Member member, Exclusion previous, Exclusion current) {

@@ -97,7 +97,7 @@ final class Election {
     /** Returns whether the observer, which is not the controller, may replace the controller. */
     boolean mayClaim(Observation cluster) {
         Optional<Member> controller = cluster.view().findMember(cluster.getController());
-        if (controller.isEmpty() || cluster.hasExited(controller.get())) {
+        if (controller.isEmpty() || cluster.hasExited(controller.get()) || cluster.hasOlderFormat(controller.get())) {
             return true;
         }
         return switch (cluster.getHealth(cluster.getController())) {

@@ -84,15 +84,8 @@ final class MembershipPolicy {
                 .thenComparing(MemberEntry::getLive);
         Map<String, MemberEntry> liveEntries = new HashMap<>();
 
-        int ownFormatVersion = entries.stream()
-                .map(MemberEntry::getMember)
-                .filter(member -> member.getIncarnation() == cluster.self())
-                .mapToInt(Member::getFormatVersion)
-                .findAny()
-                .orElse(0);
         entries.stream()
-                // A process that resumes after an upgrade could not open the containers that it received.
-                .filter(entry -> entry.getLive() || entry.getMember().getFormatVersion() >= ownFormatVersion)
+                .filter(entry -> !cluster.hasOlderFormat(entry.getMember()))
                 .filter(entry -> !cluster.hasExited(entry.getMember()) && mayBeLive(entry, cluster))
                 .forEach(entry -> liveEntries.merge(
                         entry.getMember().getNodeId(),

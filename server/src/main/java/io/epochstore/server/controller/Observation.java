@@ -62,6 +62,13 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
                                 .anyMatch(peer -> !peer.isFailed() && !peer.hasStoreHealth(StoreHealth.UNREACHABLE)));
     }
 
+    /** Returns whether {@code member} has survived an upgrade, so that it cannot read what the observer writes. */
+    boolean hasOlderFormat(Member member) {
+        Member observer =
+                view.findMember(self).orElseGet(() -> view.registrations().getOrDefault(self, member));
+        return member.getFormatVersion() < observer.getFormatVersion();
+    }
+
     /** Returns whether {@code member} will read the next assignment. Requires the registrations. */
     boolean reachesZooKeeper(long member) {
         return view.registrations().containsKey(member)

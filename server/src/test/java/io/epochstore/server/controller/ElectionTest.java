@@ -94,6 +94,19 @@ class ElectionTest extends ControllerFixture {
     }
 
     @Test
+    void controllerOfOlderFormatIsReplacedAndLosesItsContainers() {
+        controller = new Controller(2);
+        Assignment.Builder upgraded = assignment.toBuilder();
+        upgraded.getMembersBuilder(1).getMemberBuilder().setFormatVersion(4);
+        upgraded.getMembersBuilder(2).getMemberBuilder().setFormatVersion(4);
+        assignment = upgraded.build();
+
+        assertThat(mayClaimWithinSeconds(0)).isTrue();
+        runStep();
+        assertThat(List.of(1L, 2L, 3L)).map(this::countContainers).containsExactly(0L, 6L, 6L);
+    }
+
+    @Test
     void processThatReplacesItsCrashedPredecessorResignsUntilItIsWarm() {
         controller = new Controller(4);
         failures.put(1L, PeerHealth.Missing.REFUSED);

@@ -28,6 +28,7 @@ class MembershipPolicyTest extends ControllerFixture {
     void memberOfOlderFormatIsNotAdmittedAgain() {
         Assignment.Builder upgraded = assignment.toBuilder();
         upgraded.getMembersBuilder(0).getMemberBuilder().setFormatVersion(2);
+        upgraded.getMembersBuilder(2).getMemberBuilder().setFormatVersion(2);
         assignment = upgraded.build();
         failures.put(2L, PeerHealth.Missing.SILENT);
         runForSeconds(30);

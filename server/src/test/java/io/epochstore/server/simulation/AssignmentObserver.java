@@ -105,13 +105,19 @@ final class AssignmentObserver {
             if (entry.getOwner() != 0
                     && owner != entry.getOwner()
                     && owner != entry.getTarget()
-                    && !revocableContainerIds.contains(containerId)) {
+                    && !isRevocable(containerId, entry)) {
                 failedMembers.add(entry.getOwner());
             }
             updateRevocableContainers(containerId, entry.getOwner());
         }
         failedMembers.forEach(member -> history.addEvent(new Failover(getHost(member), simulation.getElapsedTime())));
         LOG.info("{}", this);
+    }
+
+    private boolean isRevocable(int containerId, ContainerEntry entry) {
+        boolean targetFailed = entry.getTarget() != 0 && !getLiveMembers().contains(entry.getTarget());
+        return revocableContainerIds.contains(containerId)
+                || (targetFailed && controllersWithoutZooKeeper.contains(entry.getOwner()));
     }
 
     private void updateRevocableContainers(int containerId, long previousOwner) {

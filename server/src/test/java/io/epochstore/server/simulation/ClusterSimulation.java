@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Comparators;
 import io.epochstore.protocol.Routing;
 import io.epochstore.runtime.Cancellable;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.ConvergenceTimeout;
 import io.epochstore.simulator.RandomChoices;
@@ -109,6 +110,36 @@ final class ClusterSimulation {
         return cluster;
     }
 
+    Workload getWorkload() {
+        return workload;
+    }
+
+    Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    /** Returns a future of the time for which {@code call} stays pending, up to {@link #RECOVERY_TIMEOUT}. */
+    CompletableFuture<Duration> measureLatency(CompletableFuture<?> call) {
+        Duration startTime = simulation.getElapsedTime();
+        var latency = new CompletableFuture<Duration>();
+        Futures.addListener(
+                call, () -> latency.complete(simulation.getElapsedTime().minus(startTime)));
+        simulation.schedule(RECOVERY_TIMEOUT, () -> latency.complete(RECOVERY_TIMEOUT));
+        return latency;
+    }
+
+    String getFirstSegmentOwner() {
+        AssignmentObserver assignments = cluster.getAssignments();
+        int containerId = Routing.getContainerOfSegment(workload.getFirstSegmentId());
+        return assignments.getHost(
+                assignments.getAssignment().getContainers(containerId).getOwner());
+    }
+
+    /** Kills the node on {@code host}, which restarts when the result is cancelled. */
+    Cancellable crashNode(String host) {
+        return injector.stopNode(host, cluster.getNode(host)::kill);
+    }
+
     private static Result runSeed(long seed, int minNodeCount, Consumer<ClusterSimulation> faultPhase) {
         var simulation = new Simulation(seed, MAX_EVENT_COUNT);
         var history = new History(simulation);
@@ -143,10 +174,7 @@ final class ClusterSimulation {
 
     private boolean crashOwnerWithoutZooKeeper() {
         checkState(waitUntil(cluster::isConverged), "the cluster did not converge before the fault");
-        AssignmentObserver assignments = cluster.getAssignments();
-        int containerId = Routing.getContainerOfSegment(workload.getFirstSegmentId());
-        Cancellable fault = injector.crashNodeWithoutZooKeeper(assignments.getHost(
-                assignments.getAssignment().getContainers(containerId).getOwner()));
+        Cancellable fault = injector.crashNodeWithoutZooKeeper(getFirstSegmentOwner());
         CompletableFuture<Void> lookup = workload.lookUpFirstSegment();
         boolean isServed = waitUntil(lookup::isDone);
         fault.cancel();

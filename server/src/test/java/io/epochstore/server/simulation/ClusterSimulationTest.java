@@ -3,11 +3,8 @@ package io.epochstore.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.knownbug.KnownBug;
-import io.epochstore.runtime.Cancellable;
 import io.epochstore.server.simulation.History.Append;
-import io.epochstore.server.simulation.History.Failover;
 import io.epochstore.simulator.SeedRunner;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -55,26 +52,6 @@ class ClusterSimulationTest {
 
         KnownBug.expectFailure(
                 "bug-no-takeover-without-zookeeper", () -> assertThat(isServed).isTrue());
-    }
-
-    /** Its peers still receive its heartbeats, so only the controller itself can detect this fault. */
-    @Test
-    void controllerThatHearsItsPeersOnlyThroughZooKeeperResigns() {
-        History history = ClusterSimulation.runScript(0, 3, run -> {
-            SimulatedCluster cluster = run.getCluster();
-            AssignmentObserver assignments = cluster.getAssignments();
-            long controller = assignments.getAssignment().getController();
-            Cancellable fault = cluster.getNetwork()
-                    .addFault(new LinkFault(
-                            LinkFault.Kind.REJECT, List.of(assignments.getHost(controller)), cluster.getNodeHosts()));
-
-            assertThat(run.waitUntil(() -> assignments.getAssignment().getController() != controller))
-                    .as("another node became the controller")
-                    .isTrue();
-            fault.cancel();
-        });
-
-        assertThat(history.getEvents(Failover.class)).isEmpty();
     }
 
     @ParameterizedTest

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection {
     private static final Duration SYN_RETRANSMISSION_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration SLOW_PACKET_INTERVAL = Duration.ofSeconds(1);
     static final Duration RETRANSMISSION_TIMEOUT = Duration.ofMillis(200);
 
     /** How many packets a socket can send while their acknowledgements are lost. */
@@ -195,7 +196,7 @@ final class Connection {
 
         private void sendPacket(Runnable packet) {
             if (undeliveredPackets.isEmpty()) {
-                network.schedule(network.drawLatency(), this::deliverPackets);
+                network.schedule(isLinkSlow() ? SLOW_PACKET_INTERVAL : network.drawLatency(), this::deliverPackets);
             }
             undeliveredPackets.add(packet);
         }
@@ -219,7 +220,15 @@ final class Connection {
                 unacknowledgedPacketCount = acknowledged ? 0 : unacknowledgedPacketCount + 1;
                 stallDuration = Duration.ZERO;
                 undeliveredPackets.remove().run();
+                if (!undeliveredPackets.isEmpty() && isLinkSlow()) {
+                    network.schedule(SLOW_PACKET_INTERVAL, this::deliverPackets);
+                    return;
+                }
             }
+        }
+
+        private boolean isLinkSlow() {
+            return network.hasFault(LinkFault.Kind.SLOW, host, getPeer().host);
         }
 
         private void scheduleRetransmission() {

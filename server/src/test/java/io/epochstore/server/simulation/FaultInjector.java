@@ -207,7 +207,7 @@ final class FaultInjector {
     }
 
     /** Runs {@code stop}, and prevents a restart on {@code host} until the result is cancelled. */
-    private Cancellable stopNode(String host, Runnable stop) {
+    Cancellable stopNode(String host, Runnable stop) {
         stoppedHosts.add(host);
         stop.run();
         return () -> {

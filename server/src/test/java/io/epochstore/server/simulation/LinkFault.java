@@ -11,6 +11,8 @@ record LinkFault(Kind kind, List<String> sources, List<String> destinations) {
         NO_ROUTE,
         /** A firewall refuses each new connection, and resets each established one on its next packet. */
         REJECT,
+        /** Each connection delivers one packet a second. */
+        SLOW,
         /** The destination's name does not resolve. Established connections are not affected. */
         UNRESOLVED
     }

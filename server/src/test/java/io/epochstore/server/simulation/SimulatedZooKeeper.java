@@ -49,6 +49,7 @@ final class SimulatedZooKeeper {
     private long zxid;
     private long lastSessionId;
     private @Nullable Endpoint endpoint;
+    private boolean writeResponsesLost;
 
     record StoredZnode(Znode content, long ephemeralOwner) {}
 
@@ -67,6 +68,15 @@ final class SimulatedZooKeeper {
         this.simulation = simulation;
         this.network = network;
         this.writeObserver = writeObserver;
+    }
+
+    /** Sets whether each update of znodes breaks its connection after it has been executed. */
+    void setWriteResponsesLost(boolean lost) {
+        writeResponsesLost = lost;
+    }
+
+    boolean areWriteResponsesLost() {
+        return writeResponsesLost;
     }
 
     void startServer(Snapshot snapshot) {

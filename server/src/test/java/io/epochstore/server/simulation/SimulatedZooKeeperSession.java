@@ -106,7 +106,10 @@ final class SimulatedZooKeeperSession implements ZooKeeperSession {
 
     @Override
     public void setData(List<Update> updates) throws KeeperException {
-        call(_ -> {
+        call(connection -> {
+            if (server.areWriteResponsesLost()) {
+                connection.getServerSocket().close();
+            }
             server.setData(updates);
             return true;
         });

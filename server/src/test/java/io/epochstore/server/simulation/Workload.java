@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /** The client processes of one run, with their segments, and an operator who moves containers and drains nodes. */
@@ -46,7 +47,7 @@ final class Workload {
                 .map(host -> new Endpoint(host, simulation.startProcess(host)))
                 .toList();
         this.operatorEndpoint = new Endpoint("operator", simulation.startProcess("operator"));
-        this.operator = connectClient(operatorEndpoint, createConfig());
+        this.operator = connectClient(operatorEndpoint);
     }
 
     List<Endpoint> getClientEndpoints() {
@@ -123,6 +124,12 @@ final class Workload {
                 operatorEndpoint,
                 "lookup",
                 () -> operatorEndpoint.getScheduler().await(operator.resultNow().getSegmentInfo(getFirstSegmentId())));
+    }
+
+    /** Runs {@code task} in the operator's process, with its client. */
+    CompletableFuture<Void> startOperatorTask(BiConsumer<EpochstoreClient, Scheduler> task) {
+        return startTask(
+                operatorEndpoint, "script", () -> task.accept(operator.resultNow(), operatorEndpoint.getScheduler()));
     }
 
     long getFirstSegmentId() {
@@ -204,6 +211,10 @@ final class Workload {
 
     private ClientConfig createConfig() {
         return new ClientConfig(Lists.transform(cluster.getNodeHosts(), SimulatedCluster::getAddress));
+    }
+
+    CompletableFuture<EpochstoreClient> connectClient(Endpoint endpoint) {
+        return connectClient(endpoint, createConfig());
     }
 
     private CompletableFuture<EpochstoreClient> connectClient(Endpoint endpoint, ClientConfig config) {

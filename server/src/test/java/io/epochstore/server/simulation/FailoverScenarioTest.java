@@ -1,0 +1,178 @@
+package io.epochstore.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.SegmentWriter;
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.protocol.Routing;
+import io.epochstore.runtime.Cancellable;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.simulation.History.Failover;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scripted faults on the simulated cluster. */
+class FailoverScenarioTest {
+    private static final Duration MAX_CALL_LATENCY = Duration.ofSeconds(30);
+
+    /** Its peers still receive its heartbeats, so only the controller itself can detect this fault. */
+    @Test
+    void controllerThatHearsItsPeersOnlyThroughZooKeeperResigns() {
+        History history = ClusterSimulation.runScript(0, 3, run -> {
+            SimulatedCluster cluster = run.getCluster();
+            AssignmentObserver assignments = cluster.getAssignments();
+            long controller = assignments.getAssignment().getController();
+            Cancellable fault = cluster.getNetwork()
+                    .addFault(new LinkFault(
+                            LinkFault.Kind.REJECT, List.of(assignments.getHost(controller)), cluster.getNodeHosts()));
+
+            assertThat(run.waitUntil(() -> assignments.getAssignment().getController() != controller))
+                    .as("another node became the controller")
+                    .isTrue();
+            fault.cancel();
+        });
+
+        assertThat(history.getEvents(Failover.class)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void lastNodeTakesOverAlthoughEachZooKeeperWriteBreaksItsConnection(long seed) {
+        ClusterSimulation.runScript(seed, 2, run -> {
+            List<String> victims = new ArrayList<>(run.getCluster().getNodeHosts());
+            victims.remove(findOtherNode(run.getCluster(), run.getFirstSegmentOwner()));
+            run.getCluster().getZooKeeper().setWriteResponsesLost(true);
+            victims.forEach(run::crashNode);
+
+            CompletableFuture<Duration> latency =
+                    run.measureLatency(run.getWorkload().lookUpFirstSegment());
+            assertThat(run.getScheduler().await(latency)).isLessThan(MAX_CALL_LATENCY);
+        });
+    }
+
+    @Test
+    void createOfDelayedClientSurvivesCheckpointAndMove() {
+        ClusterSimulation.runScript(0, 2, run -> {
+            SimulatedCluster cluster = run.getCluster();
+            Scheduler scheduler = run.getScheduler();
+            Endpoint endpoint = run.getWorkload().getClientEndpoints().getFirst();
+            EpochstoreClient delayedClient = scheduler.await(run.getWorkload().connectClient(endpoint));
+            long segmentId = run.getWorkload().getFirstSegmentId();
+            int containerId = Routing.getContainerOfSegment(segmentId);
+            String name = Stream.iterate("a", previous -> previous + "a")
+                    .filter(candidate -> Routing.getContainerOfName(
+                                    candidate, cluster.getRecord().containerCount())
+                            == containerId)
+                    .findFirst()
+                    .orElseThrow();
+            String owner = run.getFirstSegmentOwner();
+
+            // The first attempt only obtains a version. The second one is delayed.
+            var delay = new CompletableFuture<Cancellable>();
+            Cancellable observer = cluster.addCallObserver(call -> {
+                if (call.fullMethodName().endsWith("/CreateSegment")) {
+                    delay.complete(cluster.getNetwork()
+                            .addFault(new LinkFault(LinkFault.Kind.DROP, List.of(endpoint.host()), List.of(owner))));
+                }
+            });
+            CompletableFuture<?> create = delayedClient.createSegment(name);
+            Cancellable fault = scheduler.await(delay);
+            observer.cancel();
+            scheduler.await(run.getWorkload().startOperatorTask((client, operator) -> {
+                operator.await(client.sealSegment(segmentId));
+                operator.await(client.getAdmin().compactContainer(containerId));
+                operator.await(client.getAdmin().moveContainer(containerId, findOtherNode(cluster, owner)));
+            }));
+            scheduler.awaitCompletion(create);
+            fault.cancel();
+
+            KnownBug.expectFailure(
+                    "bug-move-fails-create", () -> assertThat(create).isCompleted());
+        });
+    }
+
+    @Test
+    void ownerWithSlowInboundLinkDelaysNoAppendBeyondTheBound() {
+        ClusterSimulation.runScript(
+                0,
+                3,
+                run -> run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
+                    SegmentWriter writer =
+                            scheduler.await(client.openWriter(run.getWorkload().getFirstSegmentId()));
+                    scheduler.await(writer.append(new byte[100]));
+                    Cancellable fault = run.getCluster()
+                            .getNetwork()
+                            .addFault(new LinkFault(
+                                    LinkFault.Kind.SLOW, List.of("operator"), List.of(run.getFirstSegmentOwner())));
+                    List<CompletableFuture<Duration>> latencies = new ArrayList<>();
+                    for (int count = 0; count < 600; count++) {
+                        CompletableFuture<?> append = writer.append(new byte[100]);
+                        latencies.add(run.measureLatency(append));
+                        scheduler.sleep(Duration.ofMillis(100));
+                    }
+                    fault.cancel();
+                    Duration maxLatency = Collections.max(
+                            latencies.stream().map(scheduler::await).toList());
+
+                    KnownBug.expectFailure(
+                            "bug-slow-inbound-link",
+                            () -> assertThat(maxLatency).isLessThan(MAX_CALL_LATENCY));
+                })));
+    }
+
+    @Test
+    void congestionOfAllPeerLinksFailsNoNodeOver() {
+        History history = ClusterSimulation.runScript(0, 5, run -> {
+            List<String> hosts = run.getCluster().getNodeHosts();
+            for (int round = 0; round < 30; round++) {
+                hosts.forEach(host -> run.getCluster().getNetwork().stallConnections(host, hosts, 3000));
+                run.getScheduler().sleep(Duration.ofSeconds(4));
+            }
+        });
+
+        KnownBug.expectFailure(
+                "bug-congestion-causes-failover",
+                () -> assertThat(history.getEvents(Failover.class)).isEmpty());
+    }
+
+    /** A node starts whenever the previous one is paused, so that one is running at all times. */
+    @Test
+    void callIsServedWithinTheBoundAlthoughRestartedNodesPause() {
+        ClusterSimulation.runScript(0, 4, run -> {
+            SimulatedCluster cluster = run.getCluster();
+            List<Cancellable> crashes =
+                    cluster.getNodeHosts().stream().map(run::crashNode).toList();
+            CompletableFuture<Void> lookup = run.getWorkload().lookUpFirstSegment();
+            CompletableFuture<Duration> latency = run.measureLatency(lookup);
+            for (int index = 0; index < 3; index++) {
+                crashes.get(index).cancel();
+                SimulatedNode node = cluster.getNode(cluster.getNodeHosts().get(index));
+                while (cluster.getAssignments().getAssignment().getController()
+                        != node.getMember().getIncarnation()) {
+                    run.getScheduler().sleep(Duration.ofMillis(10));
+                }
+                node.getEndpoint().process().pause();
+            }
+            crashes.get(3).cancel();
+            Duration lookupLatency = run.getScheduler().await(latency);
+
+            KnownBug.expectFailure(
+                    "bug-restart-delays-add-up", () -> assertThat(lookupLatency).isLessThan(MAX_CALL_LATENCY));
+        });
+    }
+
+    private static String findOtherNode(SimulatedCluster cluster, String host) {
+        return cluster.getNodeHosts().stream()
+                .filter(other -> !other.equals(host))
+                .findFirst()
+                .orElseThrow();
+    }
+}
