@@ -6,9 +6,13 @@ import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.metadata.GarbageRow;
 import io.epochstore.core.write.checkpoint.DurableVersion;
 import io.epochstore.core.write.checkpoint.Transaction;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -19,7 +23,7 @@ import java.util.stream.Stream;
  * @param rows chunks that the tables mark
  */
 record DeletionBatch(DurableVersion version, List<ChunkKey> journalKeys, List<GarbageRow> rows) {
-    /** Reads the journal's oldest marks, and those in the tables from {@code firstSequence} on, that are {@code isDeletable}. Blocks. */
+    /** Reads the journal's oldest marks of each bucket, and those in the tables from {@code firstSequence} on, that are {@code isDeletable}. Blocks. */
     static DeletionBatch readMarks(
             DurableVersion version,
             int maxJournalKeys,
@@ -28,18 +32,34 @@ record DeletionBatch(DurableVersion version, List<ChunkKey> journalKeys, List<Ga
             Predicate<ChunkKey> isDeletable) {
         return new DeletionBatch(
                 version,
-                version.journal().garbage().stream()
-                        .filter(range ->
-                                range.firstKey().bucket() == ChunkKey.HASHED || isDeletable.test(range.firstKey()))
-                        .flatMap(GarbageRange::streamKeys)
-                        .filter(isDeletable)
-                        .limit(maxJournalKeys)
-                        .toList(),
+                selectJournalKeys(version.journal().garbage(), maxJournalKeys, isDeletable),
                 version.metadata()
                         .scanGarbage(firstSequence)
                         .filter(row -> isDeletable.test(row.key()))
                         .limit(maxRows)
                         .toList());
+    }
+
+    /** The buckets share {@code maxKeys} equally, so that the marks of one that refuses deletions cannot fill every batch. */
+    static List<ChunkKey> selectJournalKeys(List<GarbageRange> ranges, int maxKeys, Predicate<ChunkKey> isDeletable) {
+        List<List<GarbageRange>> rangesByBucket = ranges.stream()
+                .filter(range -> range.firstKey().bucket() == ChunkKey.HASHED || isDeletable.test(range.firstKey()))
+                .collect(Collectors.groupingBy(range -> range.firstKey().bucket(), TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                // Buckets with few marks come first, and leave the remainder of their share to the others.
+                .sorted(Comparator.comparingLong(bucketRanges ->
+                        bucketRanges.stream().mapToLong(GarbageRange::count).sum()))
+                .toList();
+        List<ChunkKey> keys = new ArrayList<>();
+        for (int index = 0; index < rangesByBucket.size(); index++) {
+            rangesByBucket.get(index).stream()
+                    .flatMap(GarbageRange::streamKeys)
+                    .filter(isDeletable)
+                    .limit((maxKeys - keys.size()) / (rangesByBucket.size() - index))
+                    .forEach(keys::add);
+        }
+        return List.copyOf(keys);
     }
 
     boolean isEmpty() {
