@@ -6,6 +6,7 @@ import static io.epochstore.core.container.TestCluster.REJECTION;
 import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +25,7 @@ import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.core.tools.repair.Repair;
 import io.epochstore.core.tools.repair.RepairOptions;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.simulator.StoreFault;
@@ -31,7 +33,10 @@ import io.epochstore.simulator.StoreRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -110,6 +115,65 @@ class LogCopyDamageTest {
             assertThat(cluster.readAll(next, writer)).isEqualTo("one");
             assertThat(cluster.runFsck().problems()).isEmpty();
         });
+    }
+
+    @Test
+    void damagedExtentIsCompactedWithoutTheBucketThatItNames() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            appendAndStop(cluster, owner, writer);
+            Container next = checkpointDamagedExtent(cluster, () -> {
+                buckets.loseBucket(1);
+                cluster.injectFault(request -> request.key().endsWith(".b1"), TRANSIENT_FAILURE);
+                cluster.sleepMillis(20_000);
+            });
+
+            cluster.await(next.compactNow());
+
+            cluster.getObjects().keySet().removeIf(key -> key.startsWith("c3/E1/log/O2."));
+            assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+            cluster.clearFaults();
+        });
+    }
+
+    @Test
+    void compactionOfADamagedExtentReleasesAllCopies() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    cluster.useBuckets(1, 3);
+                    Container owner = cluster.openContainer("owner");
+                    appendAndStop(cluster, owner, cluster.createSegment(owner, "a"));
+                    Container next = checkpointDamagedExtent(cluster, () -> {});
+
+                    cluster.await(next.compactNow());
+                    cluster.await(next.collectNow());
+
+                    KnownBug.expectFailure(
+                            "bug-damaged-extent-names-one-copy",
+                            () -> assertThat(cluster.findKeys("c3/E1/log/O2.")).isEmpty());
+                });
+    }
+
+    /** Returns a successor whose checkpoint found every copy of slot 2 corrupt, and named that in bucket 1. The copies are intact again. */
+    private static Container checkpointDamagedExtent(TestCluster cluster, Runnable beforeRestore) {
+        Map<String, byte[]> intactCopies = new HashMap<>();
+        for (String key : cluster.findKeys("c3/E1/log/O2.")) {
+            intactCopies.put(key, requireNonNull(cluster.getObjects().get(key)).clone());
+            corruptPayload(cluster, key);
+        }
+        assertThat(intactCopies).hasSize(3);
+        cluster.injectFault(
+                request -> request.key().matches("c3/E1/log/O2.b[23]"), new StoreFault.Delay(Duration.ofMillis(500)));
+        Container next = cluster.openContainer("next");
+        cluster.await(next.checkpointNow());
+        cluster.clearFaults();
+        beforeRestore.run();
+        cluster.getObjects().putAll(intactCopies);
+        return next;
     }
 
     @Test

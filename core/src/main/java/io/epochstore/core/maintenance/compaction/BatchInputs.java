@@ -85,8 +85,7 @@ final class BatchInputs implements AutoCloseable {
         CompletableFuture<?> answered = CompletableFuture.allOf(
                 fetches.stream().map(ExtentFetch::whenAnswered).toArray(CompletableFuture<?>[]::new));
         while (!context.getScheduler().awaitCompletion(answered, REACHABILITY_CHECK_INTERVAL)) {
-            if (!batch.jobs().stream()
-                    .allMatch(job -> job.isReachable(context.store().buckets()))) {
+            if (!batch.jobs().stream().allMatch(job -> job.isReachable(context.store()))) {
                 return false;
             }
         }

@@ -3,8 +3,13 @@ package io.epochstore.core.maintenance.compaction;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.read.range.ExtentReader;
 import io.epochstore.core.write.checkpoint.SegmentOffset;
 import java.util.List;
 
@@ -39,14 +44,23 @@ record CompactionJob(List<ExtentRow> inputs) {
         return new SegmentOffset(getSegmentId(), getStartOffset());
     }
 
-    /** Returns whether the buckets of all inputs answer requests. */
-    boolean isReachable(BucketDirectory buckets) {
-        for (ExtentRow input : inputs) {
-            if (!buckets.isReachable(buckets.locate(input.chunk().format()))) {
-                return false;
-            }
+    /** Returns whether enough buckets answer requests to read all inputs. Blocks. */
+    boolean isReachable(ContainerStore store) {
+        return inputs.stream().allMatch(input -> isReachable(store, input.chunk()));
+    }
+
+    private static boolean isReachable(ContainerStore store, ChunkKey chunk) {
+        BucketDirectory buckets = store.buckets();
+        if (buckets.isReachable(buckets.locate(chunk.format()))) {
+            return true;
         }
-        return true;
+        // The other two copies of a log chunk are a majority.
+        return chunk instanceof LogKey key
+                && buckets.getRecord().getRole(key.bucket()) == BucketRecord.Role.LOG
+                && ExtentReader.listCopies(store, key).stream()
+                                .filter(copy -> buckets.isReachable(copy.bucket()))
+                                .count()
+                        > 1;
     }
 
     int getLength() {

@@ -146,7 +146,7 @@ final class CompactionRound {
         } catch (ObjectStoreException | CorruptObjectException planningFailure) {
             failure.set(planningFailure);
         }
-        if (jobs.removeIf(job -> !job.isReachable(context.store().buckets())) && mode == Mode.ALL) {
+        if (jobs.removeIf(job -> !job.isReachable(context.store())) && mode == Mode.ALL) {
             failure.set(new ContainerException(
                     ErrorCode.OVERLOADED, "an input of the compaction is in an unreachable bucket"));
         }
