@@ -175,7 +175,12 @@ public final class SegmentWriter implements AutoCloseable {
         if (loop.isLoopThread() || loop.getCallbacks().isCallbackThread()) {
             return;
         }
-        loop.awaitResult(CompletableFuture.allOf().thenComposeAsync(unused -> session.whenUploadWindowOpens(), loop));
+        long lastSequence;
+        synchronized (this) {
+            lastSequence = nextSequence - 1;
+        }
+        loop.awaitResult(CompletableFuture.allOf()
+                .thenComposeAsync(unused -> session.whenUploadWindowOpens(lastSequence), loop));
     }
 
     private CompletableFuture<AppendResult> reserveAndSubmit(ByteString payload, long expectedOffset) {

@@ -13,7 +13,7 @@ final class UploadWindow {
 
     private int size = INITIAL_SIZE;
 
-    boolean hasRoom(int unacknowledgedCount) {
+    boolean hasRoom(long unacknowledgedCount) {
         return unacknowledgedCount < size;
     }
 

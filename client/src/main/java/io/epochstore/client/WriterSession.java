@@ -68,6 +68,9 @@ final class WriterSession {
 
     private @Nullable CompletableFuture<Void> uploadWindowOpening;
 
+    /** The last append that was submitted before {@link #uploadWindowOpening}. It may still linger in the pipeline. */
+    private long uploadSequence;
+
     /** When the oldest append first entered a queue, if it has been withdrawn since. */
     private @Nullable Long firstAttemptNanos;
 
@@ -251,8 +254,9 @@ final class WriterSession {
         reportUploadWindow();
     }
 
-    /** Completes when the {@link UploadWindow} has room, as it has after a failure. */
-    CompletableFuture<Void> whenUploadWindowOpens() {
+    /** Completes when the {@link UploadWindow} has room after {@code submittedSequence}, as it has after a failure. */
+    CompletableFuture<Void> whenUploadWindowOpens(long submittedSequence) {
+        uploadSequence = Math.max(uploadSequence, submittedSequence);
         if (uploadWindow == null) {
             uploadWindow = new UploadWindow();
         }
@@ -267,7 +271,7 @@ final class WriterSession {
     private void reportUploadWindow() {
         if (uploadWindow != null
                 && uploadWindowOpening != null
-                && uploadWindow.hasRoom(window.size() + backlog.size())) {
+                && (failure != null || uploadWindow.hasRoom(uploadSequence - acknowledgedSequence))) {
             uploadWindowOpening.complete(null);
         }
     }

@@ -283,6 +283,21 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void uploadWindowCountsAppendsThatStillLinger() throws Exception {
+        reconnectClient(createConfig().setLinger(Duration.ofMillis(500)));
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        submitAppends(writer, 16);
+
+        var opening = startBlockingCall(writer::awaitUploadWindow);
+        var appends = nodeA.takeAppends(16);
+        boolean openedEarly = opening.isDone();
+        appends.forEach(append -> append.acknowledge(0));
+        opening.join();
+
+        assertThat(openedEarly).isFalse();
+    }
+
+    @Test
     void smallAppendDoesNotOvertakeWaiterForBufferMemory() throws Exception {
         reconnectClient(createConfig().setAppendBufferBytes(10_000));
         SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
