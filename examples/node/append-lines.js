@@ -1,6 +1,5 @@
 // Creates a segment, appends each line of standard input exactly once, and prints its offset when it is durable.
 import { randomBytes } from 'node:crypto';
-import { createInterface } from 'node:readline';
 import crc32c from 'crc-32/crc32c.js';
 import { checkReply, Cluster } from './cluster.js';
 
@@ -46,6 +45,18 @@ function appendPayload(cluster, containerId, writer, sequence, payload) {
   });
 }
 
+/** Latin-1 maps each byte to one character, so every byte is preserved, whatever the input's encoding. */
+async function* readLines(input) {
+  let remainder = '';
+  for await (const text of input.setEncoding('latin1')) {
+    const lines = text.split('\n');
+    lines[0] = remainder + lines[0];
+    remainder = lines.pop();
+    yield* lines;
+  }
+  if (remainder) yield remainder;
+}
+
 const [addresses, name] = process.argv.slice(2);
 if (!name) {
   console.error('usage: node append-lines.js HOST:PORT[,HOST:PORT...] SEGMENT');
@@ -58,8 +69,8 @@ try {
   const { segmentId } = await createSegment(cluster, containerId, name);
   const writer = await openWriter(cluster, containerId, segmentId);
   let sequence = 0;
-  for await (const line of createInterface({ input: process.stdin, crlfDelay: Infinity })) {
-    const { offset } = await appendPayload(cluster, containerId, writer, ++sequence, Buffer.from(`${line}\n`));
+  for await (const line of readLines(process.stdin)) {
+    const { offset } = await appendPayload(cluster, containerId, writer, ++sequence, Buffer.from(`${line}\n`, 'latin1'));
     console.log(offset);
   }
 } catch (error) {
