@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -105,6 +106,30 @@ class CommandEndToEndTest {
             assertThat(runMain(new byte[0], "segment", "read", name, "--server", interceptor.getAddress())
                             .getText())
                     .isEqualTo("456789");
+        }
+    }
+
+    @Test
+    void tailSinceATimeSkipsBytesThatAreTruncatedAfterItsLookup() throws Exception {
+        long segmentId = cluster.client().getSegmentInfo(name).join().segmentId();
+        cluster.client().sealSegment(segmentId).join();
+        var startOffset = new AtomicLong();
+        try (var interceptor = new InterceptingNode(
+                getOwnerAddress(),
+                () -> cluster.client()
+                        .truncateSegment(segmentId, startOffset.incrementAndGet())
+                        .join())) {
+            String output = runMain(
+                            new byte[0],
+                            "segment",
+                            "tail",
+                            name,
+                            "--since=2000-01-01T00:00:00Z",
+                            "--server",
+                            interceptor.getAddress())
+                    .getText();
+
+            assertThat(output).isEqualTo("0123456789".substring(startOffset.intValue()));
         }
     }
 

@@ -3,6 +3,8 @@ package io.epochstore.cli;
 import io.epochstore.protocol.v1.AppendReply;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
+import io.epochstore.protocol.v1.FindOffsetRequest;
+import io.epochstore.protocol.v1.FindOffsetResponse;
 import io.epochstore.protocol.v1.GetSegmentInfoRequest;
 import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
@@ -15,6 +17,8 @@ import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.epochstore.protocol.v1.RoutingUpdate;
 import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.protocol.v1.SubscribeRequest;
+import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.WatchRoutesRequest;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -36,7 +40,7 @@ final class InterceptingNode implements AutoCloseable {
     private final Runnable afterLookup;
     private final Server server;
 
-    /** {@code afterLookup} runs before each response of {@code GetSegmentInfo} is relayed. */
+    /** {@code afterLookup} runs before each response of {@code GetSegmentInfo} or {@code FindOffset} is relayed. */
     InterceptingNode(String ownerAddress, Runnable afterLookup) throws IOException {
         this.afterLookup = afterLookup;
         ownerChannel = Grpc.newChannelBuilder(ownerAddress, InsecureChannelCredentials.create())
@@ -97,6 +101,20 @@ final class InterceptingNode implements AutoCloseable {
             afterLookup.run();
             responses.onNext(response);
             responses.onCompleted();
+        }
+
+        @Override
+        public void findOffset(FindOffsetRequest request, StreamObserver<FindOffsetResponse> responses) {
+            FindOffsetResponse response =
+                    SegmentServiceGrpc.newBlockingStub(ownerChannel).findOffset(request);
+            afterLookup.run();
+            responses.onNext(response);
+            responses.onCompleted();
+        }
+
+        @Override
+        public StreamObserver<SubscribeRequest> subscribe(StreamObserver<SubscribeResponse> responses) {
+            return SegmentServiceGrpc.newStub(ownerChannel).subscribe(responses);
         }
 
         @Override

@@ -20,6 +20,9 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -120,14 +123,11 @@ public final class SegmentCommands {
                     }
                     return;
                 } catch (IOException failure) {
-                    if (start.hasOffset()
-                            || input.getOffset() > offset
-                            || !(failure.getCause() instanceof RequestRefusedException refusal)
-                            || refusal.getReason() != ErrorReason.OFFSET_TRUNCATED) {
+                    if (start.hasOffset() || input.getOffset() > offset) {
                         throw failure;
                     }
                     // A truncation has passed the offset since the lookup, and nothing is written yet.
-                    offset = refusal.getOffset().orElseThrow();
+                    offset = findTruncationOffset(failure).orElseThrow(() -> failure);
                 }
             }
         }
@@ -141,10 +141,32 @@ public final class SegmentCommands {
         try (EpochstoreClient client = connection.connectClient()) {
             SegmentInfo segment = name.getInfo(client);
             long startOffset = start.resolveOffset(client, segment.segmentId(), segment.length());
-            client.subscribe(segment.segmentId(), startOffset, (offset, data) -> StandardOutput.writeBytes(data))
-                    .getCompletion()
-                    .join();
+            var written = new AtomicBoolean();
+            while (true) {
+                try {
+                    client.subscribe(segment.segmentId(), startOffset, (offset, data) -> {
+                                written.set(true);
+                                StandardOutput.writeBytes(data);
+                            })
+                            .getCompletion()
+                            .join();
+                    return;
+                } catch (CompletionException failure) {
+                    if (!start.hasTime() || written.get()) {
+                        throw failure;
+                    }
+                    startOffset = findTruncationOffset(failure).orElseThrow(() -> failure);
+                }
+            }
         }
+    }
+
+    /** Returns the segment's start offset if {@code failure} reports that a truncation has passed the requested one. */
+    private static OptionalLong findTruncationOffset(Exception failure) {
+        return failure.getCause() instanceof RequestRefusedException refusal
+                        && refusal.getReason() == ErrorReason.OFFSET_TRUNCATED
+                ? refusal.getOffset()
+                : OptionalLong.empty();
     }
 
     @Command(name = "info", description = "Print the state of a segment.")

@@ -27,6 +27,10 @@ final class StartOptions {
         return offset != null;
     }
 
+    boolean hasTime() {
+        return since != null;
+    }
+
     long resolveOffset(EpochstoreClient client, long segmentId, long defaultOffset) {
         checkArgument(offset == null || since == null, "--offset and --since are mutually exclusive");
         return since == null
