@@ -10,7 +10,7 @@ served without those appends, and collected the pack that held them.
 **Fix.** Before it seals an epoch of format 1 or 2, a node runs `IntentCheck`, which it now shares with `fsck`. The check also covers the lost record of a compaction
 or a table merge, whose inputs are absent while its outputs are only intended. The container is then `DAMAGED`, and `repair` salvages the outputs.
 
-**Limit.** [A lost checkpoint of log chunks without any append](bug-lost-checkpoint-without-appends.md) leaves only an intended table, which cannot be told from an unfinished merge.
+[A lost checkpoint of log chunks without any append](bug-lost-checkpoint-without-appends.md) leaves only an intended table, and was fixed later.
 
 **Cost.** The first takeover after an upgrade reads the journal and the log once more, and the footers of the intended chunks.
 

@@ -155,9 +155,7 @@ class JournalLossTest {
                     boolean isUnsealed = second.getStatus().state() != ContainerStatus.State.DAMAGED
                             && !cluster.await(second.getSegmentInfo(writer.segmentId()))
                                     .sealed();
-                    KnownBug.expectFailure(
-                            "bug-lost-checkpoint-without-appends",
-                            () -> assertThat(isUnsealed).isFalse());
+                    assertThat(isUnsealed).isFalse();
                 });
     }
 

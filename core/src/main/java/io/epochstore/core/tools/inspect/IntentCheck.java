@@ -1,5 +1,6 @@
 package io.epochstore.core.tools.inspect;
 
+import com.google.common.collect.Iterators;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.chunk.ChunkReader;
 import io.epochstore.core.format.journal.JournalState;
@@ -9,13 +10,19 @@ import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.RowCodec;
 import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.Table;
+import io.epochstore.core.format.table.Row;
+import io.epochstore.core.format.table.SalvagedChunk;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.tools.inspect.ContainerInspector.Version;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -65,7 +72,7 @@ public final class IntentCheck {
         }
     }
 
-    /** Returns an input of a merge or a compaction that was deleted on the strength of a record that the store has lost. */
+    /** Returns an input of a merge, a compaction or a checkpoint that was deleted on the strength of a record that the store has lost. */
     private Optional<ChunkKey> findCollectedSource(Version version) {
         boolean mayDependOnLastRecord = !version.journal().intents().isEmpty()
                 && EpochRecord.readUnlessDamaged(store, version.journal().epoch())
@@ -79,7 +86,48 @@ public final class IntentCheck {
                         .flatMap(extent -> version.metadata()
                                 .scanExtents(extent.segmentId(), extent.startOffset())
                                 .takeWhile(row -> row.startOffset() < extent.getEndOffset()))
-                        .map(ExtentRow::chunk)));
+                        .map(ExtentRow::chunk)))
+                .or(() -> version.journal().intents().stream()
+                                .anyMatch(key -> key instanceof TableKey table && hasUnknownOperation(table, version))
+                        ? Optional.of(version.getLogEnd())
+                        : Optional.empty());
+    }
+
+    /** A merge only repeats rows, and a checkpoint derives them from committed log, so none is newer than a complete state. */
+    private boolean hasUnknownOperation(TableKey key, Version version) {
+        Iterator<Row> rows;
+        try {
+            rows = SalvagedChunk.read(store, key, new byte[0]).iterateRows();
+        } catch (CorruptObjectException notNeeded) {
+            return false;
+        }
+        var codec = new RowCodec(store.containerId());
+        Snapshot.Counters counters = version.toSnapshot().loadCounters();
+        return Iterators.any(
+                rows,
+                row -> !row.isTombstone()
+                        && switch (Table.ofKey(row.getKey())) {
+                            case COUNTERS -> {
+                                long code = Table.decodeField(row.getKey(), 0);
+                                yield (code == Counter.LAST_COMMIT_TIME.getCode()
+                                                && codec.decodeNumber(row) > counters.lastCommitTimeMillis())
+                                        || (code == Counter.NEXT_SERIAL.getCode()
+                                                && codec.decodeNumber(row) > counters.nextSerial());
+                            }
+                            // Commit times stay equal while a clock is behind the previous owner's.
+                            case SEGMENTS ->
+                                version.liveLog().isEmpty() && isNewerThanTables(codec.decodeSegment(row), version);
+                            default -> false;
+                        });
+    }
+
+    private static boolean isNewerThanTables(SegmentRow row, Version version) {
+        return version.metadata()
+                .getSegment(row.segmentId())
+                .filter(stored -> row.state().compareTo(stored.state()) > 0
+                        || row.startOffset() > stored.startOffset()
+                        || row.retentionVersion() > stored.retentionVersion())
+                .isPresent();
     }
 
     private Optional<ChunkKey> findAbsentKey(Stream<? extends ChunkKey> keys) {
