@@ -7,6 +7,6 @@ Found by an independent model tester of [the fix that caused it](bug-repaired-co
 
 **Fix.** That part of the earlier fix is undone: a repair records only the end that it can prove.
 
-**Cost.** [A container that has lost nothing can stay closed](bug-lossless-repair-needs-seals.md).
+**Cost.** A container that had lost nothing could stay closed, until [a later fix](bug-lossless-repair-needs-seals.md).
 
 **Test.** `LostTailTest.offsetsOfLogChunksThatAreLostWithTheLastCheckpointRecordAreNotReused`.

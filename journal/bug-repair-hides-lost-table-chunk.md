@@ -1,9 +1,20 @@
-# `repair` can miss a table chunk that is lost together with journal records (open)
+# `repair` can miss a table chunk that is lost together with several journal records (open)
 
 - **Found by** the model author of [the fix for one lost record](bug-repair-restores-outdated-rows.md), and by the repair simulation.
-- **Symptom.** A seal, a retention change or a writer's sequence is undone without a report. No byte is lost.
-- **Cause.** An absent chunk passes for a collected one unless the surviving records prove otherwise. They cannot with several lost records, or a lost
-  epoch record from before format 4. With one lost record and three format and three log buckets, 1 of 240 samples also lost a writer's sequence. In the traced
-  one, a merge had an intent pending at the lost last record. Probably `LostPublications` took the absent chunk for the collected input of that merge.
-- **Tried.** Only the inference for one record. Reporting every absence would seal all segments after the loss of records that costs nothing.
-- **Test.** `LostMetadataRepairTest.lossOfATableChunkWithSeveralRecordsUndoesNoRetentionChangeWithoutAReport`, an expected failure. The case with one record has no test.
+- **Symptom.** A seal, a retention change, a deletion or a writer's sequence is undone without a report, or an empty segment disappears.
+- **Cause.** With several lost records, an absent chunk passes for a collected or unwritten one. No exact rule exists with today's objects: the loss of a checkpoint's record,
+  the next record and its table chunk can leave the same readable objects as the loss of two records that published nothing. In an epoch from before format 4, the last
+  checkpoint's record alone can have that effect, if no later record shows the collection of its log.
+- **Tried.** Reporting whatever cannot be proved intact. An owner numbers its table keys consecutively, so a gap shows a key of which no record survives. The repair
+  reported all segments if a lost record could have published an absent key and its sources could be collected. The table counts the failures of the repair's checker in
+  seeded histories with 2 to 4 corrupt records near the journal's end; the first row is with six buckets, and the second with one.
+
+  | Repair | With a lost table chunk, of 973 | Needless seals without one, of 515 |
+  |---|---:|---:|
+  | Before the attempt | 23 | 0 |
+  | Attempt | 1 | 54 |
+
+  The attempt was dropped. It contradicts the simulation's check that lost records alone cost nothing, which then failed on 4 of 30 seeds. An exact rule in more cases
+  would need each table chunk to name the chunks that it replaces.
+- **Also seen once**, and not traced: a segment that the repair restored and reported as uncertain referenced a pack that was absent afterwards.
+- **Test.** `LostMetadataRepairTest.lossOfATableChunkWithSeveralRecordsUndoesNoRetentionChangeWithoutAReport`, an expected failure.

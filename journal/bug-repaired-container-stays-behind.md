@@ -6,7 +6,7 @@
 
 **Cause.** The repair recorded too low a log end. It stopped counting at a lost slot that it had reported, and it could not count the slots that a lost checkpoint had collected.
 
-**Fix.** The end follows the last replayed chunk. The case of the checkpoint is [still open](bug-lossless-repair-needs-seals.md).
+**Fix.** The end follows the last replayed chunk. The case of the checkpoint was [fixed later](bug-lossless-repair-needs-seals.md).
 
 **Cost.** None.
 

@@ -19,7 +19,9 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Bucket settings are checked only at start-up | [Fixed](bug-unchecked-buckets.md) | Except for a bucket that is accepted as unsafe |
 | Tools read one copy of a damaged extent | [Fixed](bug-repair-ignores-intact-copies.md) | |
 | `repair` makes a temporary absence permanent | [Fixed](bug-repair-gives-up-absent-object.md) | Unless listings omit the object too |
-| `repair` does not report every lost row | Partly open | [Fixed](bug-repair-restores-outdated-rows.md) for most single records, [open](bug-repair-hides-lost-table-chunk.md) for several |
+| `repair` does not report every lost row | Partly open | [Fixed](bug-repair-restores-outdated-rows.md) for one lost record, [open](bug-repair-hides-lost-table-chunk.md) for several, where a fix was tried |
+| A lost last checkpoint of format 1 or 2 without appends undoes a seal | [Fixed](bug-lost-checkpoint-without-appends.md) | |
+| A container stays closed after a lossless repair | [Fixed](bug-lossless-repair-needs-seals.md) | Unless every record that shows the checkpoint's end is lost |
 | Retention continues after an acknowledged pause | [Fixed](bug-truncation-after-pause.md) | |
 | Older resumption supersedes a retention pause | Partly open | [A superseded pause now fails](bug-truncation-after-pause.md). A pause by a build before 0.1.0, after a rollback, was not tried |
 | Two equally wrong clocks | [Partly open](bug-shared-clock-error.md) | Open for a node that gets its first container after the step |

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ public final class JournalWriter {
     private final JournalState firstVersion;
 
     private volatile JournalState state;
+
+    /** The edits with which the next record begins. */
+    private volatile List<JournalEdit> repeatedEdits = List.of();
 
     // Confined to the executor.
     private final List<Submission> queued = new ArrayList<>();
@@ -128,9 +132,10 @@ public final class JournalWriter {
     }
 
     private JournalState writeRecord(List<Submission> batch) {
-        List<JournalEdit> edits = batch.stream()
-                .flatMap(submission -> submission.edits().stream())
+        List<JournalEdit> edits = Stream.concat(
+                        repeatedEdits.stream(), batch.stream().flatMap(submission -> submission.edits().stream()))
                 .toList();
+        repeatedEdits = JournalEdit.AdvanceLog.buildRepetitions(edits);
         long timeMillis = store.getTimeMillis(environment.clock());
         JournalState newState = state.applyEdits(edits, timeMillis);
         JournalKey key = newState.getJournalKey(newState.offset());

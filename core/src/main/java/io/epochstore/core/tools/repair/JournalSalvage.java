@@ -230,12 +230,9 @@ final class JournalSalvage {
         lostKeys.add(recordKey);
         firstUnrecordedEpoch = Math.min(firstUnrecordedEpoch, base.epoch());
         Optional<InheritedChunks> inherited = findDelta(JournalState.FIRST_SLOT).flatMap(InheritedChunks::findIn);
-        if (previousVersion.isEmpty() && findDelta(JournalState.FIRST_SLOT).isEmpty()) {
-            publications.addLostTableList();
-        }
         inheritedLogExact = inherited.isPresent();
         if (previousVersion.isEmpty() && inherited.isEmpty()) {
-            publications.addOutdatedTables(base.tables());
+            publications.addLostTableList(base.tables());
         }
         List<LogRange> inheritedLog = new ArrayList<>(base.inheritedLog());
         LongStream.range(base.epoch(), epoch)

@@ -1,5 +1,7 @@
 package io.epochstore.core.tools.repair;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalRecord;
@@ -9,13 +11,17 @@ import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.table.MergePlan;
+import io.epochstore.core.format.table.SalvagedChunk.KeyRange;
 import io.epochstore.core.format.table.TableSettings;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -29,7 +35,7 @@ import java.util.stream.Stream;
  */
 final class LostPublications {
     /** The table intents that were pending at a lost record, and that no surviving record has published. */
-    private final Set<ChunkKey> unresolvedIntents = new LinkedHashSet<>();
+    private final Set<TableKey> unresolvedIntents = new LinkedHashSet<>();
 
     /** The inputs of surviving merges, whose rows are in the outputs. */
     private final Set<ChunkKey> mergedInputs = new HashSet<>();
@@ -39,6 +45,7 @@ final class LostPublications {
     private Supplier<Optional<ChunkKey>> reservedKeyAtLoss = Optional::empty;
 
     private int lostRecordCount;
+    private boolean followsLostRecord;
     private boolean tableListLost;
     private boolean flushLost;
     private boolean mergeLost;
@@ -53,13 +60,12 @@ final class LostPublications {
                 .findFirst();
     }
 
-    /** Records that no surviving object lists the table chunks with which the epoch began. */
-    void addLostTableList() {
+    /**
+     * Records that no surviving object lists the table chunks with which the epoch began. An earlier epoch began with {@code
+     * tables}, and may have merged them.
+     */
+    void addLostTableList(List<TableChunkDescriptor> tables) {
         tableListLost = true;
-    }
-
-    /** Records {@code tables}, which an earlier epoch began with and may have merged. */
-    void addOutdatedTables(List<TableChunkDescriptor> tables) {
         tables.forEach(table -> outdatedTables.add(table.key()));
     }
 
@@ -70,9 +76,10 @@ final class LostPublications {
     /** Records the loss of the record that follows {@code state}. */
     void addLostRecord(JournalState state, Supplier<Optional<ChunkKey>> reservedKey) {
         lostRecordCount++;
+        followsLostRecord = true;
         reservedKeyAtLoss = reservedKey;
         tablesAtLosses.add(state.tables());
-        state.intents().stream().filter(TableKey.class::isInstance).forEach(unresolvedIntents::add);
+        Iterables.filter(state.intents(), TableKey.class).forEach(unresolvedIntents::add);
     }
 
     /** Takes the next {@code edit}, before it is applied to {@code state}. */
@@ -90,22 +97,25 @@ final class LostPublications {
                 flushLost |= removed.getKey(count - 1) instanceof LogKey slot && state.isLiveLog(slot);
                 mergeLost |= state.tables().stream().anyMatch(table -> removed.contains(table.key()));
             }
+            case JournalEdit.AdvanceLog advance -> flushLost |= followsLostRecord && advance.isRepetition();
             default -> {}
         }
+        followsLostRecord = false;
     }
 
     /**
      * Returns the inputs of the merges that a lost record has published, if their owner stopped before it recorded their
      * collection: all of them are absent, and the merge's output is stored or was merged again. Blocks.
+     *
+     * @param hasOnlyKeysIn whether a chunk is readable, and all of its rows are in a range
      */
-    Set<TableKey> inferMergedTables(TableSettings settings, Predicate<ChunkKey> isStored) {
+    Set<TableKey> inferMergedTables(
+            TableSettings settings, Predicate<ChunkKey> isStored, BiPredicate<TableKey, KeyRange> hasOnlyKeysIn) {
         Optional<ChunkKey> reservedKey = reservedKeyAtLoss.get();
-        if (lostRecordCount < 2
-                && unresolvedIntents.stream()
-                        .noneMatch(isStored.or(mergedInputs::contains)
-                                .and(key -> !reservedKey.equals(Optional.of(key))))) {
-            return Set.of();
-        }
+        List<TableKey> outputs = unresolvedIntents.stream()
+                .filter(key -> !reservedKey.equals(Optional.of(key)))
+                .filter(isStored.or(mergedInputs::contains))
+                .toList();
         // Flushes during a merge append to the list from which it was planned.
         Set<TableKey> inputs = tablesAtLosses.stream()
                 .flatMap(tables -> IntStream.iterate(
@@ -115,10 +125,17 @@ final class LostPublications {
                                                 || tables.get(size).level() == 0),
                                 size -> size - 1)
                         .mapToObj(size -> tables.subList(0, size)))
-                .flatMap(tables -> planMerges(settings, tables).stream())
-                .map(MergePlan::getInputKeys)
-                .filter(keys -> keys.stream().noneMatch(isStored))
-                .flatMap(List::stream)
+                // An owner starts the most urgent merge. After a second loss, the list may be outdated.
+                .flatMap(
+                        tables -> planMerges(settings, tables).stream().limit(lostRecordCount > 1 ? Long.MAX_VALUE : 1))
+                .filter(plan -> plan.getInputKeys().stream().noneMatch(isStored))
+                // The outputs of another merge do not account for an absent chunk.
+                .filter(plan -> lostRecordCount > 1
+                        || (!outputs.isEmpty()
+                                && outputs.stream()
+                                        .filter(isStored)
+                                        .allMatch(key -> hasOnlyKeysIn.test(key, getKeyRange(plan)))))
+                .flatMap(plan -> plan.getInputKeys().stream())
                 .collect(Collectors.toSet());
         mergeLost |= !inputs.isEmpty();
         return inputs;
@@ -139,6 +156,14 @@ final class LostPublications {
 
         Optional<ChunkKey> unwrittenKey = flushed ? Optional.empty() : reservedKeyAtLoss.get();
         return !unresolvedIntents.stream().allMatch(isAccountedFor.or(key -> unwrittenKey.equals(Optional.of(key))));
+    }
+
+    private static KeyRange getKeyRange(MergePlan plan) {
+        return new KeyRange(
+                Collections.min(
+                        Lists.transform(plan.inputs(), TableChunkDescriptor::firstKey), Arrays::compareUnsigned),
+                Collections.max(
+                        Lists.transform(plan.inputs(), TableChunkDescriptor::lastKey), Arrays::compareUnsigned));
     }
 
     /** Returns no plan if an earlier loss has left chunks in {@code tables} that were never live together. */

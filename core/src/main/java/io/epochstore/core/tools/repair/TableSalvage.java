@@ -124,7 +124,7 @@ final class TableSalvage {
         }
         Predicate<ChunkKey> isStored =
                 key -> inventory.isListed(key) || context.getStore().objects().exists(key.format());
-        Set<TableKey> mergedKeys = journal.getPublications().inferMergedTables(settings, isStored);
+        Set<TableKey> mergedKeys = journal.getPublications().inferMergedTables(settings, isStored, this::hasOnlyKeysIn);
         List<Candidate> published = new ArrayList<>();
         for (int index = 0; index < tables.size(); index++) {
             TableChunkDescriptor table = tables.get(index);
@@ -243,6 +243,17 @@ final class TableSalvage {
             }
         }
         return Optional.empty();
+    }
+
+    private boolean hasOnlyKeysIn(TableKey key, KeyRange range) {
+        try {
+            return Iterators.all(
+                    readChunk(new Candidate(key, Status.UNDECIDED, 0, KeyRange.ALL), 0, _ -> {})
+                            .iterateRows(),
+                    row -> range.contains(row.getKey()));
+        } catch (CorruptObjectException reportedByInspection) {
+            return false;
+        }
     }
 
     private void inspectChunks(List<Candidate> chunks) {

@@ -15,6 +15,7 @@ import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -88,11 +89,13 @@ record InjectedDamage(
     private void addRow(DecodedRow row, ObjectDecoder decoder) {
         switch (Table.valueOf(row.table())) {
             case SEGMENTS -> describedSegmentIds.add((Long) row.key().getFirst());
-            case PACKS ->
+            case PACKS -> {
+                List<?> fields = row.key();
+                // The bucket, if the pack's key names one, follows two or four other fields.
+                int bucket = fields.size() % 2 == 0 ? ChunkKey.HASHED : ((Long) fields.getLast()).intValue();
                 addSegmentsOf(
-                        new PackKey(key.containerId(), (Long) row.key().get(0), (Long)
-                                row.key().get(1)),
-                        decoder);
+                        new PackKey(key.containerId(), (Long) fields.get(0), (Long) fields.get(1), bucket), decoder);
+            }
             case GARBAGE -> {
                 if (row.value() instanceof GarbageRow mark) {
                     addSegmentsOf(mark.key(), decoder);

@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.JournalEdit;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.knownbug.KnownBug;
@@ -80,6 +85,37 @@ class LostMetadataRepairTest {
             KnownBug.expectFailure(
                     "bug-repair-hides-lost-table-chunk",
                     () -> assertThat(isUndone).isFalse());
+        });
+    }
+
+    @Test
+    void lossOfATableChunkWithTheLastCheckpointRecordUndoesNoSeal() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            sealInLastCheckpoint(fixture);
+            JournalState journal = cluster.recoverVersion().journal();
+            // The owner has collected the log, and stops before it records that.
+            cluster.getObjects().remove(journal.getJournalKey(journal.offset()).format());
+            fixture.damageObject(journal.tables().getLast().key().format(), InjectedDamage.Kind.DELETE);
+            fixture.damageObject(journal.getJournalKey(journal.offset() - 2).format(), InjectedDamage.Kind.DELETE);
+
+            assertThat(fixture.repairOnce().uncertainSegments()).hasSize(1);
+            assertThat(fixture.getInfo().sealed()).isTrue();
+        });
+    }
+
+    @Test
+    void lossOfATableChunkWithAnEpochRecordOfFormat3IsReported() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            sealInLastCheckpoint(fixture);
+            var takeover = new Takeover(cluster.openStore(), cluster.environment);
+            JournalState journal = takeover.claim("format-3", TakeoverHint.NONE).journal();
+            cluster.await(new JournalWriter(cluster.openStore(), cluster.environment, journal)
+                    .submit(List.of(new JournalEdit.ConfirmClaim(takeover.getAttemptId(), journal.placement()))));
+            fixture.damageObject(journal.tables().getLast().key().format(), InjectedDamage.Kind.DELETE);
+            fixture.damageObject("c3/epoch/E2", InjectedDamage.Kind.DELETE);
+
+            assertThat(fixture.repairOnce().uncertainSegments()).hasSize(1);
+            assertThat(fixture.getInfo().sealed()).isTrue();
         });
     }
 
@@ -179,6 +215,13 @@ class LostMetadataRepairTest {
         fixture.damageObject(fixture.getFirstChunkKey(), kind);
         fixture.cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
         return fixture.repairOnce();
+    }
+
+    private static void sealInLastCheckpoint(RepairTest.Fixture fixture) {
+        fixture.collectGarbage();
+        fixture.cluster.await(fixture.owner.container().sealSegment(fixture.segmentId));
+        fixture.collectGarbage();
+        fixture.owner.process().kill();
     }
 
     private static void sealAfterCheckpoints(RepairTest.Fixture fixture, int checkpointCount, boolean replacesOwner) {

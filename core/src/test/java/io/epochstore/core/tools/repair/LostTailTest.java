@@ -8,7 +8,6 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.RetentionPolicy;
-import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.journal.JournalEdit;
@@ -195,17 +194,11 @@ class LostTailTest {
     void repairOfTheLastCheckpointRecordSatisfiesTheEvidence() {
         runScenario(0, cluster -> {
             CrashedOwner owner = appendAndCrash(cluster, 1, /* checkpointsEachAppend= */ true);
-            corruptCheckpointRecords(cluster, owner);
+            corruptCheckpointRecords(cluster, owner, /* includesRepetitions= */ false);
 
             assertThat(cluster.runRepair()).isNotEmpty();
 
-            CompletableFuture<SegmentInfo> lookup =
-                    cluster.startNode(owner.evidence()).container().getSegmentInfo(owner.segmentId());
-            cluster.environment.scheduler().awaitCompletion(lookup);
-            KnownBug.expectFailure(
-                    "bug-lossless-repair-needs-seals",
-                    () -> assertThat(lookup)
-                            .isCompletedWithValueMatching(info -> !info.sealed() && info.length() == 1));
+            assertSegmentIsOpen(cluster, owner.evidence(), owner.segmentId(), 1);
         });
     }
 
@@ -237,7 +230,8 @@ class LostTailTest {
                 }));
     }
 
-    private static void corruptCheckpointRecords(RepairCluster cluster, CrashedOwner owner) {
+    private static void corruptCheckpointRecords(
+            RepairCluster cluster, CrashedOwner owner, boolean includesRepetitions) {
         var store = new ContainerStore(
                 cluster.store.getBackingStore(),
                 RepairCluster.CLUSTER.clusterId(),
@@ -249,13 +243,13 @@ class LostTailTest {
                                         store, (JournalKey) ChunkKey.parse(key).orElseThrow())
                                 instanceof Slot.Written<JournalRecord> written
                         && written.content() instanceof JournalRecord.Delta delta
-                        && delta.edits().stream().anyMatch(LostTailTest::showsLogEnd))
+                        && delta.edits().stream().anyMatch(edit -> showsLogEnd(edit, includesRepetitions)))
                 .toList();
         keys.forEach(key -> requireNonNull(cluster.getObjects().get(key))[0] ^= 1);
     }
 
-    private static boolean showsLogEnd(JournalEdit edit) {
-        return edit instanceof JournalEdit.AdvanceLog
+    private static boolean showsLogEnd(JournalEdit edit, boolean includesRepetitions) {
+        return (edit instanceof JournalEdit.AdvanceLog advance && (includesRepetitions || !advance.isRepetition()))
                 || (edit instanceof JournalEdit.RemoveGarbage removal && removal.firstKey() instanceof LogKey);
     }
 
@@ -369,14 +363,15 @@ class LostTailTest {
         });
     }
 
-    @Test
-    void offsetsOfLogChunksThatAreLostWithTheLastCheckpointRecordAreNotReused() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void offsetsOfLogChunksThatAreLostWithTheLastCheckpointRecordAreNotReused(boolean includesRepetitions) {
         RepairTest.runScenario((cluster, fixture) -> {
             fixture.appendText("x");
             cluster.await(fixture.owner.container().collectNow());
             fixture.appendText("x");
             CrashedOwner owner = crashOwner(cluster, fixture.owner, fixture.segmentId, 2);
-            corruptCheckpointRecords(cluster, owner);
+            corruptCheckpointRecords(cluster, owner, includesRepetitions);
             loseSlots(cluster, owner.logEnd(), 1, 0);
             assertThat(cluster.runRepair()).isNotEmpty();
             boolean reusesOffsets = reusesOffsets(cluster, owner, owner.evidence());

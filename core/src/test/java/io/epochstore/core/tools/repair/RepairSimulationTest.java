@@ -10,6 +10,8 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.table.MergePlan;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.objectstore.ObjectStore;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RepairSimulationTest {
     private static final int SAMPLES_OF_SEVERAL_OBJECTS = 20;
     private static final int MAX_SEEDS_TO_FIND_A_DEFECT = 10;
+    private static final int SEEDS_TO_FIND_A_MERGE = 120;
     private static final int MIN_STEPS = 30;
     private static final int MAX_STEPS = 200;
 
@@ -112,6 +115,42 @@ class RepairSimulationTest {
                         }))
                         .as("seed %s, sample %s", seed, sample)
                         .doesNotThrowAnyException());
+    }
+
+    /** The stored output of an unpublished merge must not account for the absence of a chunk that is not its input. */
+    @Test
+    void reportsATableChunkThatIsLostWithTheLastRecordDuringAMerge() {
+        var caseCount = new AtomicInteger();
+        LongStream.range(0, SEEDS_TO_FIND_A_MERGE).parallel().forEach(seed -> {
+            List<ChunkKey> tableKeys = new ArrayList<>();
+            RepairCluster.runScenario(seed, cluster -> {
+                runHistory(cluster, seed);
+                JournalState journal = cluster.recoverVersion().journal();
+                if (journal.intents().stream()
+                        .anyMatch(key ->
+                                key instanceof TableKey && cluster.getObjects().containsKey(key.format()))) {
+                    MergePlan.streamCandidates(RepairCluster.SMALL_TABLES, journal.tables())
+                            .map(MergePlan::getInputKeys)
+                            .filter(keys -> keys.size() == 1)
+                            .forEach(tableKeys::addAll);
+                }
+            });
+            caseCount.addAndGet(tableKeys.size());
+            tableKeys.forEach(tableKey -> RepairCluster.runScenario(seed, cluster -> {
+                RandomHistory history = runHistory(cluster, seed);
+                JournalState journal = cluster.recoverVersion().journal();
+                checkRepairOfSeveralObjects(
+                        cluster,
+                        history,
+                        List.of(
+                                InjectedDamage.inject(cluster, tableKey.format(), InjectedDamage.Kind.DELETE),
+                                InjectedDamage.inject(
+                                        cluster,
+                                        journal.getJournalKey(journal.offset()).format(),
+                                        InjectedDamage.Kind.FLIP_LAST_BYTE)));
+            }));
+        });
+        assertThat(caseCount).hasPositiveValue();
     }
 
     /** A repair leaves each row in exactly one chunk, so that no older or newer version can replace a lost one. */
