@@ -1,7 +1,12 @@
-# A node that alone gets wrong reads keeps its container (open)
+# A node that alone got wrong reads kept its container
 
 - **Found by** a model reviewer, and reproduced by an independent model tester of the recorded bugs.
-- **Symptom.** One node gets 404s or corrupt bytes for intact objects. Requests fail until an operator moves the container.
-- **Cause.** The controller takes reported damage for a property of the container, and tries no other node.
-- **Tried.** No fix yet. One trial move for each new report would tell the two apart.
-- **Test.** `ControllerTest.containerThatOnlyItsOwnerCannotReadMoves`, an expected failure.
+- **Symptom.** One node got 404s or corrupt bytes for intact objects. Requests failed until an operator moved the container.
+- **Cause.** The controller took reported damage for a property of the container, and tried no other node.
+- **Fix.** `ReadComparison` asks a peer to verify a damaged object. If the peer reads it intact between two failed reads of this node, the
+  heartbeat says so, and the controller excludes the node until a later comparison differs.
+- **Rejected.** One trial move for each report. With real damage, which is more common, that loses the owner's cached table blocks and its
+  [record of the damage](bug-damage-status-is-inexact.md). And nothing would prove the node's fault, so balancing would load it again.
+- **Cost.** While a node has damage, it and one peer read one whole object every 20 s, outside the memory budgets. A node's 403s are not compared.
+- **Tests.** In `FailoverScenarioTest`: `ownerThatAloneGetsWrongReadsLosesItsContainer`, `ownerThatAloneCannotOpenItsContainerLosesIt` and
+  `objectThatNoNodeCanReadMovesNoContainer`. `ControllerTest.containerMovesOnlyOnceAPeerHasReadWhatItsOwnerCannot`, and `ObjectVerificationTest`.

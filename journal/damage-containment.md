@@ -54,6 +54,6 @@ One container on one or two nodes, with ZooKeeper, the emulator, the CLI and the
 ## Remaining weaknesses
 
 - A damaged block with the counters stops all mutations of its container until a restore or a repair.
-- A node that alone gets 404s or corrupt bytes keeps its containers. One that gets 403s fails over.
+- A node that alone gets 404s or corrupt bytes kept its containers, [until peers verified its damage](bug-node-with-wrong-reads-keeps-container.md). One that gets 403s fails over.
 - Damage in the truncated part of an extent is reported until the whole extent is truncated or repaired.
 - The simulation corrupts responses, not stored bytes, and rarely reaches a salvaged payload: `salvage-corrupt-append` first failed at seed 1,290.

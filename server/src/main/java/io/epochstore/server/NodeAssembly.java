@@ -31,6 +31,7 @@ import io.epochstore.server.monitoring.MonitoredNode;
 import io.epochstore.server.rpc.AdminService;
 import io.epochstore.server.rpc.PeerClient;
 import io.epochstore.server.rpc.PeerService;
+import io.epochstore.server.rpc.ReadComparison;
 import io.epochstore.server.rpc.RetentionBarrier;
 import io.epochstore.server.rpc.RoutingService;
 import io.epochstore.server.rpc.SegmentService;
@@ -113,7 +114,9 @@ public final class NodeAssembly {
         var retentionBarrier = new RetentionBarrier(context, host, peerClient);
         this.adminService = new AdminService(
                 clusterId, statusUrl, context, host, storeMonitor, router, retentionPause, retentionBarrier, identity);
-        var peerService = new PeerService(host, adminService, coordinator, identity, retentionBarrier, scheduler);
+        var readComparison = new ReadComparison(context, host, peerClient, environment.random());
+        var peerService =
+                new PeerService(host, adminService, coordinator, identity, retentionBarrier, readComparison, scheduler);
         this.routingService = new RoutingService(clusterId, coordinator, routingTable, clientActivity);
         var forwarder = new CallForwarder(
                 clusterId,
@@ -138,7 +141,7 @@ public final class NodeAssembly {
                 self,
                 coordinator,
                 peerClient,
-                new HeartbeatPublisher(storeMonitor, host, clientActivity, peerService, routingService),
+                new HeartbeatPublisher(storeMonitor, readComparison, host, clientActivity, peerService, routingService),
                 platform.agentEnvironment());
         routingTable.addListener(routingService::publishUpdate);
         host.addStateListener(agent::requestHeartbeat);
@@ -253,12 +256,18 @@ public final class NodeAssembly {
 
     /** Sends the node's heartbeats to its monitors and to its clients. */
     private record HeartbeatPublisher(
-            StoreMonitor store, ContainerHost host, ClientActivity clients, PeerService peers, RoutingService routing)
+            StoreMonitor store,
+            ReadComparison reads,
+            ContainerHost host,
+            ClientActivity clients,
+            PeerService peers,
+            RoutingService routing)
             implements ClusterAgent.LocalMember {
         @Override
         public boolean onTick(boolean peerSuspectsStore) {
             host.onTick(ClusterAgent.TICK_INTERVAL);
             clients.onTick();
+            reads.onTick();
             StoreHealth previous = store.getHealth();
             StoreHealth previousLog = store.getLogHealth();
             store.onTick(peerSuspectsStore);
@@ -270,6 +279,7 @@ public final class NodeAssembly {
             Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                     .setStoreHealth(store.getHealth())
                     .setLogHealth(store.getLogHealth())
+                    .setWrongReads(reads.hasWrongReads())
                     .setMaxAppendLatencyMillis(host.getMetrics().getRecentMaxAppendMillis())
                     .addAllContainers(host.sampleContainers());
             clients.fillHeartbeat(heartbeat);

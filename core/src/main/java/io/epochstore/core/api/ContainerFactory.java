@@ -29,6 +29,12 @@ public interface ContainerFactory {
     CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch);
 
     /**
+     * Reads the whole object {@code key} in one attempt, and returns whether it exists and passes its checksums. Returns false
+     * if {@code key} belongs to no container.
+     */
+    CompletableFuture<Boolean> isObjectIntact(String key);
+
+    /**
      * Returns the claim of {@code epoch}, or empty if the store has none. Makes one attempt. The epoch after a fenced
      * owner's identifies who fenced it, once that contender has finished its takeover.
      */

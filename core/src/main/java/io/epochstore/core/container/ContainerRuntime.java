@@ -11,8 +11,10 @@ import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.MemoryPool.Priority;
 import io.epochstore.core.api.TakeoverUsage;
 import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.maintenance.compaction.CompactionMemory;
@@ -22,6 +24,7 @@ import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.EpochListing;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.TakeoverBudget;
+import io.epochstore.core.tools.inspect.ObjectDecoder;
 import io.epochstore.core.write.checkpoint.DirectChunkPolicy;
 import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitSchedule;
@@ -29,6 +32,7 @@ import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.objectstore.scheduler.StoreScheduler;
 import io.epochstore.objectstore.scheduler.StoreSchedulers;
 import io.epochstore.runtime.Environment;
@@ -43,7 +47,7 @@ import java.util.concurrent.CompletableFuture;
 public final class ContainerRuntime implements ContainerFactory {
     private final NodeResources node;
 
-    private final int containerCount;
+    private final ClusterRecord cluster;
 
     /** Creates the runtime of a cluster whose only bucket is {@code store}. */
     public ContainerRuntime(
@@ -69,7 +73,7 @@ public final class ContainerRuntime implements ContainerFactory {
             String nodeId,
             ContainerConfig config) {
         MemorySettings memory = config.memory();
-        this.containerCount = cluster.containerCount();
+        this.cluster = cluster;
         MemoryPool memoryPool = MemoryPool.ofAllocator(memory.poolBytes(), allocator);
         var compactionMemory = new CompactionMemory(memoryPool, memory.appendBytes(), memory.compactionBytes());
         var schedulers = new StoreSchedulers(buckets::getBucket, environment, config.store());
@@ -100,10 +104,10 @@ public final class ContainerRuntime implements ContainerFactory {
     @Override
     public Container createContainer(int containerId, long loadBytesPerSecond) {
         checkArgument(
-                0 <= containerId && containerId < containerCount,
+                0 <= containerId && containerId < cluster.containerCount(),
                 "containerId %s is outside 0 to %s",
                 containerId,
-                containerCount - 1);
+                cluster.containerCount() - 1);
         return new SegmentContainer(node, containerId, loadBytesPerSecond);
     }
 
@@ -123,6 +127,24 @@ public final class ContainerRuntime implements ContainerFactory {
     public CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch) {
         var store = new ContainerStore(node.store(), node.buckets(), node.clusterId(), containerId, Rereader.NONE);
         return node.environment().scheduler().fork("probe-epoch", () -> store.isSuperseded(epoch));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isObjectIntact(String key) {
+        Scheduler tasks = RequestTag.propagateThrough(node.environment().scheduler());
+        return tasks.fork(
+                "verify-object",
+                () -> RequestClass.BULK_READ.call(() -> ChunkKey.parse(key)
+                        .filter(chunk -> isChunkIntact(chunk, tasks))
+                        .isPresent()));
+    }
+
+    private boolean isChunkIntact(ChunkKey key, Scheduler tasks) {
+        try {
+            return new ObjectDecoder(node.store(), cluster, tasks).verifyObject(key);
+        } catch (CorruptObjectException _) {
+            return false;
+        }
     }
 
     @Override

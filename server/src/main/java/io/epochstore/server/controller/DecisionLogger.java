@@ -86,6 +86,8 @@ final class DecisionLogger {
                 LOG.warn(format, member.getNodeId(), "a container stalled there, and works on another node");
             case UNUSABLE -> LOG.warn(format, member.getNodeId(), "clients cannot use " + member.getClientAddress());
             case SLOW -> LOG.warn(format, member.getNodeId(), "it is congested at a low load");
+            case WRONG_READS ->
+                LOG.warn(format, member.getNodeId(), "it cannot read an object that another node reads intact");
             case NOT_EXCLUDED, UNRECOGNIZED -> LOG.info("Node {} is no longer excluded", member.getNodeId());
         }
     }

@@ -126,7 +126,7 @@ final class LiveMembers {
         return (reportedMembers.contains(member) || cluster.getHealth(member).isStalled()) && isFaultLocal(member);
     }
 
-    /** Ends the exclusions that are due, and excludes the members that are slow or that clients report. */
+    /** Ends the exclusions that are due, and excludes the members that are slow, get wrong reads or that clients report. */
     void updateExclusions() {
         long nowNanos = cluster.nowNanos();
         Set<Long> included = selectMembers(member -> !isExcluded(member));
@@ -140,10 +140,12 @@ final class LiveMembers {
         entries.forEach((member, entry) -> {
             if (isExcluded(member)) {
                 if (noDestination
-                        || !getState(member).isOnProbation(member, nowNanos)
+                        || !(getState(member).isOnProbation(member, nowNanos) || hasWrongReads(member))
                         || (overloaded && entry.getExclusion() == Exclusion.SLOW)) {
                     entry.clearExclusion();
                 }
+            } else if (hasWrongReads(member)) {
+                recordFault(member, Exclusion.WRONG_READS, /* mayWork= */ false);
             } else if (isUnusable(member)) {
                 recordFault(member, Exclusion.UNUSABLE, /* mayWork= */ false);
             } else if (saturated.contains(member)
@@ -248,6 +250,10 @@ final class LiveMembers {
 
     private boolean isExcluded(long member) {
         return getEntry(member).getExclusion() != Exclusion.NOT_EXCLUDED;
+    }
+
+    private boolean hasWrongReads(long member) {
+        return cluster.getHealth(member).heartbeat().getWrongReads();
     }
 
     private boolean receivesAppends(long member) {

@@ -14,6 +14,8 @@ import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
 import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
 import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
+import io.epochstore.protocol.v1.peer.VerifyObjectRequest;
+import io.epochstore.protocol.v1.peer.VerifyObjectResponse;
 import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.server.heartbeat.HeartbeatTransport;
@@ -39,7 +41,7 @@ import java.util.function.Consumer;
 public final class PeerClient implements HeartbeatTransport, HandoffTransport, JoinTransport {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
-    /** The verifier of a joining node waits for the store. */
+    /** The verifier of a joining node or of an object waits for the store. */
     private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(15);
 
     private final PeerChannelFactory channels;
@@ -94,6 +96,15 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport, J
                 RetentionBarrier.OWNER_TIMEOUT.plus(CALL_TIMEOUT),
                 (stub, observer) -> stub.awaitTruncations(request, observer));
         return response.thenApply(AwaitTruncationsResponse::getConfirmedContainerIdsList);
+    }
+
+    /** Returns whether {@code peer} reads the object {@code key} intact. */
+    CompletableFuture<Boolean> verifyObject(Member peer, String key) {
+        VerifyObjectRequest request =
+                VerifyObjectRequest.newBuilder().setKey(key).build();
+        CompletableFuture<VerifyObjectResponse> response =
+                callPeer(peer, VERIFICATION_TIMEOUT, (stub, observer) -> stub.verifyObject(request, observer));
+        return response.thenApply(VerifyObjectResponse::getIntact);
     }
 
     private <T> CompletableFuture<T> callPeer(

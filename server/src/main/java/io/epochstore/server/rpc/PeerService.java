@@ -15,6 +15,8 @@ import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
 import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
 import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
+import io.epochstore.protocol.v1.peer.VerifyObjectRequest;
+import io.epochstore.protocol.v1.peer.VerifyObjectResponse;
 import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
@@ -40,6 +42,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     private final Coordinator coordinator;
     private final IdentityGuard identity;
     private final RetentionBarrier retentionBarrier;
+    private final ReadComparison readComparison;
     private final Scheduler scheduler;
     private final Set<ResponseStream<Heartbeat>> monitors = new CopyOnWriteArraySet<>();
 
@@ -52,12 +55,14 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
             Coordinator coordinator,
             IdentityGuard identity,
             RetentionBarrier retentionBarrier,
+            ReadComparison readComparison,
             Scheduler scheduler) {
         this.host = host;
         this.admin = admin;
         this.coordinator = coordinator;
         this.identity = identity;
         this.retentionBarrier = retentionBarrier;
+        this.readComparison = readComparison;
         this.scheduler = scheduler;
     }
 
@@ -104,6 +109,17 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
         Futures.addCallback(
                 identity.verifyJoin(request),
                 response -> completeCall(responses, response),
+                failure -> responses.onError(
+                        Status.UNAVAILABLE.withDescription(failure.getMessage()).asRuntimeException()));
+    }
+
+    @Override
+    public void verifyObject(VerifyObjectRequest request, StreamObserver<VerifyObjectResponse> responses) {
+        Futures.addCallback(
+                readComparison.verifyForPeer(request.getKey()),
+                intact -> completeCall(
+                        responses,
+                        VerifyObjectResponse.newBuilder().setIntact(intact).build()),
                 failure -> responses.onError(
                         Status.UNAVAILABLE.withDescription(failure.getMessage()).asRuntimeException()));
     }

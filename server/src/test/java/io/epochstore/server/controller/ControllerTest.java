@@ -3,7 +3,6 @@ package io.epochstore.server.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.HostedContainer;
@@ -13,6 +12,7 @@ import io.epochstore.server.heartbeat.PeerHealth;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -216,7 +216,7 @@ class ControllerTest extends ControllerFixture {
     }
 
     @Test
-    void containerThatOnlyItsOwnerCannotReadMoves() {
+    void containerMovesOnlyOnceAPeerHasReadWhatItsOwnerCannot() {
         long owner = assignment.getContainers(0).getOwner();
         heartbeatEdits.put(
                 owner,
@@ -225,10 +225,17 @@ class ControllerTest extends ControllerFixture {
                         .forEach(container -> container.setState(HostedContainer.State.FAILED)));
 
         runForSeconds(60);
+        assertThat(assignment.getContainers(0).getOwner()).isEqualTo(owner);
 
-        KnownBug.expectFailure(
-                "bug-node-with-wrong-reads-keeps-container",
-                () -> assertThat(assignment.getContainers(0).getOwner()).isNotEqualTo(owner));
+        heartbeatEdits.merge(owner, heartbeat -> heartbeat.setWrongReads(true), Consumer::andThen);
+        runForSeconds(5);
+        assertThat(countContainers(owner)).isZero();
+        runForSeconds(30);
+        assertNothingMoves();
+
+        heartbeatEdits.clear();
+        runForSeconds(30);
+        assertThat(countContainers(owner)).isPositive();
     }
 
     @Test

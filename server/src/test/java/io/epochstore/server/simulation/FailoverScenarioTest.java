@@ -9,11 +9,14 @@ import io.epochstore.protocol.Routing;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.Failover;
+import io.epochstore.simulator.StoreFault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +58,47 @@ class FailoverScenarioTest {
             CompletableFuture<Duration> latency =
                     run.measureLatency(run.getWorkload().lookUpFirstSegment());
             assertThat(run.getScheduler().await(latency)).isLessThan(MAX_CALL_LATENCY);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownerThatAloneGetsWrongReadsLosesItsContainer(boolean reportsAbsent) {
+        runWithStoredPayload((run, read) -> {
+            String owner = run.getFirstSegmentOwner();
+            injectWrongReads(run, List.of(owner), "/segment/", reportsAbsent);
+
+            assertThat(read.getAsBoolean()).as("first read succeeds").isFalse();
+            assertThat(run.waitUntil(read)).as("a later read succeeds").isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/epoch/", "/journal/"})
+    void ownerThatAloneCannotOpenItsContainerLosesIt(String keyPart) {
+        runWithStoredPayload((run, read) -> {
+            String successor = findOtherNode(run.getCluster(), run.getFirstSegmentOwner());
+            injectWrongReads(run, List.of(successor), keyPart, /* reportsAbsent= */ false);
+            List<Cancellable> crashes = run.getCluster().getNodeHosts().stream()
+                    .filter(host -> !host.equals(successor))
+                    .map(run::crashNode)
+                    .toList();
+            assertThat(read.getAsBoolean()).as("first read succeeds").isFalse();
+
+            crashes.forEach(Cancellable::cancel);
+            assertThat(run.waitUntil(read)).as("a later read succeeds").isTrue();
+        });
+    }
+
+    @Test
+    void objectThatNoNodeCanReadMovesNoContainer() {
+        runWithStoredPayload((run, read) -> {
+            String owner = run.getFirstSegmentOwner();
+            injectWrongReads(run, run.getCluster().getNodeHosts(), "/segment/", /* reportsAbsent= */ false);
+
+            assertThat(run.waitUntil(() ->
+                            read.getAsBoolean() || !run.getFirstSegmentOwner().equals(owner)))
+                    .isFalse();
         });
     }
 
@@ -167,6 +211,39 @@ class FailoverScenarioTest {
             KnownBug.expectFailure(
                     "bug-restart-delays-add-up", () -> assertThat(lookupLatency).isLessThan(MAX_CALL_LATENCY));
         });
+    }
+
+    /** Stores a payload that no node caches, and passes {@code scenario} a read that returns whether it has succeeded. */
+    private static void runWithStoredPayload(BiConsumer<ClusterSimulation, BooleanSupplier> scenario) {
+        ClusterSimulation.runScript(0, 2, run -> {
+            Workload workload = run.getWorkload();
+            long segmentId = workload.getFirstSegmentId();
+            int containerId = Routing.getContainerOfSegment(segmentId);
+            run.getScheduler().await(workload.startOperatorTask((client, scheduler) -> {
+                scheduler.await(scheduler.await(client.openWriter(segmentId)).append(new byte[100]));
+                scheduler.await(client.getAdmin().compactContainer(containerId));
+                scheduler.await(client.getAdmin()
+                        .moveContainer(containerId, findOtherNode(run.getCluster(), run.getFirstSegmentOwner())));
+            }));
+            scenario.accept(run, () -> {
+                CompletableFuture<Void> read = workload.startOperatorTask(
+                        (client, scheduler) -> scheduler.await(client.read(segmentId, 0, 100)));
+                run.getScheduler().awaitCompletion(read);
+                return !read.isCompletedExceptionally();
+            });
+            run.getCluster().getStore().setFaultInjector(_ -> new StoreFault.None());
+        });
+    }
+
+    private static void injectWrongReads(
+            ClusterSimulation run, List<String> hosts, String keyPart, boolean reportsAbsent) {
+        StoreFault fault = reportsAbsent ? new StoreFault.ReportAbsent() : new StoreFault.CorruptResponse();
+        run.getCluster()
+                .getStore()
+                .setFaultInjector(request ->
+                        hosts.contains(request.clientName()) && request.key().contains(keyPart)
+                                ? fault
+                                : new StoreFault.None());
     }
 
     private static String findOtherNode(SimulatedCluster cluster, String host) {

@@ -94,6 +94,21 @@ public final class ObjectDecoder {
         }
     }
 
+    /**
+     * Verifies the whole object, and returns false if it is absent.
+     *
+     * @throws CorruptObjectException if it is damaged
+     */
+    public boolean verifyObject(ChunkKey key) {
+        verifyPayload(key);
+        // The descriptions of a table's rows would take several times its size on the heap.
+        Optional<?> metadata = key instanceof TableKey table
+                ? objects.readBytes(key.format(), ByteRange.all())
+                        .map(bytes -> TableChunkDecoder.decodeRows(cluster.clusterId(), table, bytes))
+                : decodeMetadata(key);
+        return metadata.isPresent();
+    }
+
     private ContainerStore getStore(ChunkKey key) {
         return new ContainerStore(objects, cluster.clusterId(), key.containerId());
     }

@@ -1,0 +1,111 @@
+package io.epochstore.server.rpc;
+
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.host.ContainerHost;
+import io.epochstore.server.host.HostContext;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells a damaged object from this node's own wrong reads, by asking a peer to verify the object. Thread-safe.
+ *
+ * <p>A trial move could not: if the object is damaged, the move loses the owner's cached copy and its record of the damage.
+ */
+public final class ReadComparison {
+    private static final Logger LOG = LoggerFactory.getLogger(ReadComparison.class);
+    private static final int POLL_INTERVAL_TICKS = 10;
+
+    /** A comparison reads a whole object up to three times. */
+    private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(20);
+
+    private final HostContext context;
+    private final ContainerHost host;
+    private final PeerClient peers;
+    private final RandomGenerator random;
+    private final AtomicBoolean verifyingForPeer = new AtomicBoolean();
+
+    /** An object that only this node failed to read in the latest comparison. It outlasts the move of its container. */
+    private volatile Optional<String> misreadKey = Optional.empty();
+
+    // Confined to the cluster agent's thread.
+    private CompletableFuture<?> comparison = CompletableFuture.allOf();
+    private long tickCount;
+
+    public ReadComparison(HostContext context, ContainerHost host, PeerClient peers, RandomGenerator random) {
+        this.context = context;
+        this.host = host;
+        this.peers = peers;
+        this.random = random;
+    }
+
+    public boolean hasWrongReads() {
+        return misreadKey.isPresent();
+    }
+
+    /** Starts a comparison if one is due. Call it on the cluster agent's thread. */
+    public void onTick() {
+        if (++tickCount % POLL_INTERVAL_TICKS != 0 || !comparison.isDone()) {
+            return;
+        }
+        misreadKey
+                .or(this::drawDamagedKey)
+                .ifPresent(key -> drawPeer()
+                        .ifPresent(peer -> comparison =
+                                context.scheduler().forkAction("compare-reads", () -> compareReads(key, peer))));
+    }
+
+    /** Returns whether this node reads {@code key} intact. Refuses concurrent calls, whose memory no budget bounds. */
+    CompletableFuture<Boolean> verifyForPeer(String key) {
+        if (verifyingForPeer.getAndSet(true)) {
+            return CompletableFuture.failedFuture(
+                    new RejectedExecutionException("another verification is in progress"));
+        }
+        return context.factory().isObjectIntact(key).whenComplete((_, _) -> verifyingForPeer.set(false));
+    }
+
+    private void compareReads(String key, Member peer) {
+        Scheduler scheduler = context.scheduler();
+        try {
+            // The object may be restored after the first read, and so only the last one shows a difference.
+            boolean misread = !scheduler.await(context.factory().isObjectIntact(key))
+                    && scheduler.await(peers.verifyObject(peer, key))
+                    && !scheduler.await(context.factory().isObjectIntact(key));
+            misreadKey = misread ? Optional.of(key) : Optional.empty();
+            if (misread) {
+                LOG.error("This node gets wrong reads of object {}, which node {} reads intact", key, peer.getNodeId());
+            }
+        } catch (ObjectStoreException | StatusRuntimeException failure) {
+            LOG.debug("The comparison of object {} will be repeated", key, failure);
+        }
+        scheduler.sleep(COMPARISON_INTERVAL);
+    }
+
+    private Optional<String> drawDamagedKey() {
+        return drawElement(host.getDamageReports().stream()
+                .flatMap(report -> report.getObjectsList().stream())
+                .map(object -> object.getKey())
+                .toList());
+    }
+
+    private Optional<Member> drawPeer() {
+        return drawElement(context.coordinator().getView().getLiveMembers().stream()
+                .map(MemberEntry::getMember)
+                .filter(member -> !member.equals(context.self()))
+                .toList());
+    }
+
+    private <T> Optional<T> drawElement(List<T> elements) {
+        return elements.isEmpty() ? Optional.empty() : Optional.of(elements.get(random.nextInt(elements.size())));
+    }
+}
