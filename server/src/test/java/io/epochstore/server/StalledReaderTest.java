@@ -46,6 +46,7 @@ class StalledReaderTest {
     private static final String CONTAINER_READ_BYTES = "epochstore_container_read_bytes_total\\{.*}";
     private static final String DELIVERY_EVICTIONS = "epochstore_client_memory_evictions_total\\{.*deliveries.*}";
     private static final String DELIVERY_REFUSALS = "epochstore_client_memory_refusals_total\\{.*deliveries.*}";
+    private static final String DELIVERY_BYTES = "epochstore_client_memory_used_bytes\\{.*deliveries.*}";
     private static final UnpooledByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(true);
 
     private static TestCluster cluster;
@@ -96,7 +97,10 @@ class StalledReaderTest {
             startStalledRead(request);
         }
 
-        assertThat(getUsedBytes()).isBetween(180L << 20, (192L << 20) + 2 * SEGMENT_BYTES);
+        // The whole responses that fit 180 MiB. A checkpoint may have released the segment's log buffer.
+        long responseBytes = (180L << 20) / request.getMaxLength() * request.getMaxLength();
+        assertThat(sumMetric(DELIVERY_BYTES)).isGreaterThanOrEqualTo(responseBytes);
+        assertThat(getUsedBytes()).isBetween(responseBytes, (192L << 20) + 2 * SEGMENT_BYTES);
     }
 
     @Test
