@@ -5,6 +5,8 @@
 - **Cause.** The controller took reported damage for a property of the container, and tried no other node.
 - **Fix.** `ReadComparison` asks a peer to verify a damaged object. If the peer reads it intact between two failed reads of this node, the
   heartbeat says so, and the controller excludes the node until a later comparison differs.
+- **First attempt.** Looking for damage every 2 s passed the simulation, but failed 2 of 3 runs on real processes. The owner's smaller recheck missed the
+  flipped bit and cleared the damage with the same period. The node now looks every 200 ms; damage that clears sooner is not compared.
 - **Rejected.** One trial move for each report. With real damage, which is more common, that loses the owner's cached table blocks and its
   [record of the damage](bug-damage-status-is-inexact.md). And nothing would prove the node's fault, so balancing would load it again.
 - **Cost.** While a node has damage, it and one peer read one whole object every 20 s, outside the memory budgets. A node's 403s are not compared.

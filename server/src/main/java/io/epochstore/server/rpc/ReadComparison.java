@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReadComparison {
     private static final Logger LOG = LoggerFactory.getLogger(ReadComparison.class);
-    private static final int POLL_INTERVAL_TICKS = 10;
 
     /** A comparison reads a whole object up to three times. */
     private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(20);
@@ -38,9 +37,8 @@ public final class ReadComparison {
     /** An object that only this node failed to read in the latest comparison. It outlasts the move of its container. */
     private volatile Optional<String> misreadKey = Optional.empty();
 
-    // Confined to the cluster agent's thread.
+    /** Confined to the cluster agent's thread. */
     private CompletableFuture<?> comparison = CompletableFuture.allOf();
-    private long tickCount;
 
     public ReadComparison(HostContext context, ContainerHost host, PeerClient peers, RandomGenerator random) {
         this.context = context;
@@ -53,9 +51,9 @@ public final class ReadComparison {
         return misreadKey.isPresent();
     }
 
-    /** Starts a comparison if one is due. Call it on the cluster agent's thread. */
+    /** Starts a comparison if one is due. Call it at each tick of the cluster agent, since a recheck may clear damage soon. */
     public void onTick() {
-        if (++tickCount % POLL_INTERVAL_TICKS != 0 || !comparison.isDone()) {
+        if (!comparison.isDone()) {
             return;
         }
         misreadKey
